@@ -112,12 +112,15 @@ class CheckCommand final : public Command {
     return conclude(json, summary["violations"] != 0, junit::suite_of_capture);
   }
 
-  int check_run(const record::RunInfo& info, const std::optional<record::Reader>& reader,
+  int check_run(const record::RunInfo& info, std::optional<record::Reader>& reader,
                 std::istream* lines) const {
+    const record::Position log_from = reader ? store::log_start(directory_, info.vehicle) : 0;
     std::optional<record::Position> retained_earlier;
-    if (reader && info.vehicle.hardware.disk_retention && !reader->extent().finished)
-      retained_earlier = verify::disk_log(directory_).retained_from;
-    verify::Checker checker(info);
+    if (reader && info.vehicle.hardware.disk_retention && !reader->extent().finished) {
+      retained_earlier = log_from;
+      reader.emplace(directory_);  // so that it reaches at least as far as the disks did
+    }
+    verify::Checker checker(info, log_from);
     if (history_.empty()) {
       reader->replay(checker);
     } else {
@@ -133,7 +136,8 @@ class CheckCommand final : public Command {
     }
     verify::RecoveredLog log = reader ? store::gathered_log(directory_, info) : verify::RecoveredLog{};
     log.retained_earlier = retained_earlier;
-    const verify::Verdict verdict = checker.finish(log);
+    verify::Verdict verdict = checker.finish(log);
+    if (history_.empty()) verdict.dropped = reader->gaps();
     const std::string json = verify::summary_json(info, verdict);
     std::cout << (json_ ? json : verify::verdict_text(info, verdict)) << std::flush;
     return conclude(json, verdict.failed(), std::bind_front(junit::suite_of_run, info.vehicle.name));

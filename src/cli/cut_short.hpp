@@ -1,4 +1,4 @@
-// For the commands that print a record, whose output cannot show that its end is missing.
+// For the commands that print a record, whose output cannot show that a part of it is missing.
 #pragma once
 
 #include <fmt/format.h>
@@ -6,6 +6,12 @@
 #include "record/reader.hpp"
 
 namespace kestrel::cli {
+
+inline void remark_on_gaps(const record::Reader& reader, Nanos from, Nanos to) {
+  const std::vector<record::Gap> gaps = reader.gaps_between(from, to);
+  if (gaps.empty()) return;
+  fmt::print(stderr, "kestrel: the record no longer has {}, which --keep dropped\n", record::to_text(gaps));
+}
 
 inline void remark_if_cut_short(const record::Reader& reader) {
   const record::Extent extent = reader.extent();

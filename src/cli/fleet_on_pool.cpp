@@ -36,6 +36,7 @@ pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send
                                  {"scenario", to_toml(kind.job.scenario, vehicle)},
                                  {"provenance", record::fields_of(kind.options.provenance)},
                                  {"start", campaign::nodes_in(campaign::start_programs(kind.job, scratch))}});
+    if (kind.given.keep_s) job.plan["kinds"].back()["keep_s"] = *kind.given.keep_s;
   }
   if (!programs.empty()) pool::add_files(job, programs, send);
   return job;
@@ -46,6 +47,7 @@ pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) 
   for (const pool::Json& plan : job.plan.at("kinds")) {
     FleetKind& kind = kinds[plan.at("item").get<int>()];
     kind.given = plan.at("given");
+    if (plan.contains("keep_s")) kind.given.keep_s = plan.at("keep_s").get<double>();
     kind.job.vehicle = vehicle::parse_vehicle(plan.at("vehicle").get<std::string>());
     const vehicle::Programs programs = programs_in(kind.job.vehicle);
     set_programs(kind.job.vehicle, pool::programs_at(place, job, programs));

@@ -29,10 +29,13 @@ class HistoryCommand final : public Command {
     const record::HistoryQuery query = chosen_query(vehicle);
     record::HistoryPrinter printer(vehicle, stdout);
     record::HistoryFilter filter(vehicle, query, printer);
-    record::ScarceLines whole(directory_, filter);
-    // From the start, since the record says only once which life a node is in.
-    reader.replay(whole, {.attempts = false, .to = query.to});
+    // From a checkpoint, since the record says only once which life a node is in.
+    const record::Selection selection{
+        .attempts = false, .from = reader.checkpoint_before(query.from), .to = query.to};
+    record::ScarceLines whole(reader, selection, filter);
+    reader.replay(whole, selection);
     printer.flush();
+    remark_on_gaps(reader, query.from, query.to);
     remark_if_cut_short(reader);
     return kExitOk;
   }

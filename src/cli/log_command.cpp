@@ -17,37 +17,17 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kPrintBytes = 1U << 16;
-// Under a retention limit the log may begin anywhere in these last ones.
-constexpr record::Position kPositionsRetainedInPart = record::Position{1} << 20;
 
 // Disks cannot show what is missing from all of them, but the record knows what was accepted.
-class Accepted final : public record::Observer {
- public:
-  explicit Accepted(const record::Reader& reader)
-      : spared_(reader.info().vehicle.hardware.disk_retention ? kPositionsRetainedInPart : 0) {
-    try {
-      reader.replay(*this, {.attempts = false});
-    } catch (const vehicle::InputError& error) {
-      fmt::print(stderr, "kestrel: cannot tell whether the log is whole, since {}\n", error.what());
-    }
+verify::BlockDigests accepted_in(const record::Reader& reader, record::Position log_from) {
+  verify::Checker checker(reader.info(), log_from);
+  try {
+    reader.replay(checker, {.attempts = false, .from = reader.checkpoint_before(kNever)});
+  } catch (const vehicle::InputError& error) {
+    fmt::print(stderr, "kestrel: cannot tell whether the log is whole, since {}\n", error.what());
   }
-  void on_event(const record::Event& event) override {
-    if (event.kind == record::EventKind::excluded) return;
-    const std::tuple message(event.stream, event.life, event.n);
-    if (event.kind == record::EventKind::submit) {
-      open_[message] = {event.data, event.stream, event.size};
-    } else if (const auto ended = open_.extract(message); ended && event.kind == record::EventKind::accept) {
-      positions.fold_before(event.position, spared_);
-      positions.add(event.position, ended.mapped());
-    }
-  }
-
-  verify::BlockDigests positions;
-
- private:
-  record::Position spared_;
-  std::map<std::tuple<StreamId, std::uint32_t, std::uint64_t>, record::HistoryEntry> open_;
-};
+  return checker.accepted();
+}
 
 class LogCommand final : public Command {
  public:
@@ -57,15 +37,17 @@ class LogCommand final : public Command {
   }
 
   int run() override {
-    if (!vehicle_file_.empty()) return recover(vehicle::load_vehicle(vehicle_file_), one_lineage(), {});
+    if (!vehicle_file_.empty())
+      return recover(vehicle::load_vehicle(vehicle_file_), one_lineage(), verify::BlockDigests());
     // What is printed comes from the disks alone. The record gives the names of the nodes and streams.
     const record::Reader reader = open_record();
     if (!verify::keeps_log(reader.info().protocol)) {
       fmt::print(stderr, "kestrel: {} keeps no log\n", reader.info().protocol);
       return kExitOk;
     }
+    const record::Position log_from = store::log_start(directory_, reader.info().vehicle);
     // Before the disks, which in a live run can then only be further on.
-    return recover(reader.info().vehicle, reader.info().lineage, Accepted(reader).positions);
+    return recover(reader.info().vehicle, reader.info().lineage, accepted_in(reader, log_from));
   }
 
  private:

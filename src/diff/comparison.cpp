@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "diff/pairing.hpp"
+#include "record/history_digest.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::diff {
 namespace {
@@ -39,7 +41,8 @@ Mismatch mismatch(const Pairing& pairing, const Instant& lines, Pair node, auto 
 // A run's agreed order, an entry at a time.
 class Order final : record::Observer {
  public:
-  explicit Order(const record::Reader& reader) : playback_(reader, *this, {.attempts = false}) {}
+  Order(const record::Reader& reader, const Unseen& unseen)
+      : unseen_(unseen), playback_(reader, *this, unseen.rest_of(reader)) {}
 
   std::optional<Logged> next() {
     while (entries_.empty()) {
@@ -52,6 +55,7 @@ class Order final : record::Observer {
 
  private:
   void on_delivery(const record::Delivery& delivery) override {
+    if (unseen_.has(delivery.at)) return;
     for (record::Position position = delivery.first; record::HistoryEntry entry : delivery.entries) {
       entry.late = false;  // which is each node's own judgement
       if (order_.is_new(position)) entries_.push_back({position, entry});
@@ -59,6 +63,7 @@ class Order final : record::Observer {
     }
   }
 
+  const Unseen& unseen_;
   FirstDeliveries order_;
   std::deque<Logged> entries_;
   record::Playback playback_;
@@ -66,7 +71,9 @@ class Order final : record::Observer {
 
 class Comparer {
  public:
-  explicit Comparer(const Both<record::Reader>& runs) : runs_(runs), pairing_(vehicle(0), vehicle(1)) {}
+  explicit Comparer(const Both<record::Reader>& runs) : runs_(runs), pairing_(vehicle(0), vehicle(1)) {
+    for (const record::Reader& run : runs) unseen_.add(run.gaps());
+  }
 
   Comparison compare() {
     compare_histories();
@@ -75,6 +82,7 @@ class Comparer {
       compare_orders();
       compare_streams();
     }
+    compare_what_is_gone();
     return found_;
   }
 
@@ -82,8 +90,8 @@ class Comparer {
   [[nodiscard]] const vehicle::Vehicle& vehicle(int side) const { return runs_[side].info().vehicle; }
 
   void compare_histories() {
-    History one(runs_[0]);
-    History other(runs_[1]);
+    History one(runs_[0], unseen_);
+    History other(runs_[1], unseen_);
     for (Micros at{}; (at = std::min(one.next_time(), other.next_time())) != Micros::max();) {
       found_.last_line = at;
       const Instant lines{one.take(at), other.take(at)};
@@ -92,6 +100,19 @@ class Comparer {
       if (nodes_differ(at, lines) || in_faults) found_.last_difference = at;
     }
     found_.totals = {one.totals(), other.totals()};
+  }
+
+  void compare_what_is_gone() {
+    for (const record::Reader& run : runs_) {
+      if (!run.gaps().empty() && !unseen_.has(run.gaps().back().to - Nanos{1}))
+        throw vehicle::InputError("a run is still going, and its --keep dropped what was being compared");
+    }
+    found_.unseen = unseen_.gaps();
+    if (found_.unseen.empty()) return;
+    Both<record::HistoryDigest> digests;
+    for (const int side : {0, 1})
+      runs_[side].replay(digests[side], {.attempts = false, .from = runs_[side].checkpoint_before(kNever)});
+    found_.digests_differ = digests[0].value() != digests[1].value();
   }
 
   // The usual case, which needs no look at each node.
@@ -133,7 +154,7 @@ class Comparer {
     for (const int side : {0, 1}) {
       const int node = side == 0 ? first_node_.one : first_node_.other;
       if (difference.lines[side] || node == Pair::kAbsent) continue;
-      difference.lines[side] = History(runs_[side]).find([&](const Line& line) {
+      difference.lines[side] = History(runs_[side], unseen_).find([&](const Line& line) {
         return line.at > difference.at && is_line_of(line, node);
       });
     }
@@ -141,8 +162,8 @@ class Comparer {
 
   // Also a reading of its own, since one run can reach a position long before the other.
   void compare_orders() {
-    Order ones(runs_[0]);
-    Order others(runs_[1]);
+    Order ones(runs_[0], unseen_);
+    Order others(runs_[1], unseen_);
     while (!found_.in_order) {
       const auto one = ones.next();
       const auto other = others.next();
@@ -170,6 +191,7 @@ class Comparer {
 
   const Both<record::Reader>& runs_;
   Pairing pairing_;
+  Unseen unseen_;
   Comparison found_;
   Pair first_node_;  // of found_.at_a_node
 };

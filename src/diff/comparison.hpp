@@ -36,8 +36,10 @@ struct Comparison {
   Micros last_line{};
   Both<Totals> totals;
   std::vector<StreamDifference> streams;  // those that did not deliver the same bytes in the same order
+  std::vector<record::Gap> unseen;        // dropped from either run, and so left out of all the above
+  bool digests_differ = false;            // of the whole histories; looked at only if something is unseen
 
-  [[nodiscard]] bool same() const { return !in_faults && !at_a_node; }
+  [[nodiscard]] bool same() const { return !in_faults && !at_a_node && !digests_differ; }
 };
 
 // Takes the same memory however long the runs are.

@@ -4,7 +4,18 @@
 
 namespace kestrel::diff {
 
-History::History(const record::Reader& reader) : playback_(reader, *this, {.attempts = false}) {
+void Unseen::add(std::span<const record::Gap> gaps) {
+  std::vector<record::Gap> all;
+  std::ranges::merge(std::exchange(gaps_, {}), gaps, std::back_inserter(all), {}, &record::Gap::from,
+                     &record::Gap::from);
+  for (const record::Gap& gap : all) {
+    if (gaps_.empty() || gaps_.back().to < gap.from) gaps_.push_back(gap);
+    gaps_.back().to = std::max(gaps_.back().to, gap.to);
+  }
+}
+
+History::History(const record::Reader& reader, const Unseen& unseen)
+    : unseen_(unseen), playback_(reader, *this, unseen.rest_of(reader)) {
   lives_.fill(1);
   totals_.streams.resize(reader.info().vehicle.streams.size());
 }
@@ -42,18 +53,24 @@ void History::add(Nanos at, NodeSet nodes, const auto& what) {
   reborn_ &= ~nodes;
 }
 
-void History::on_life(Nanos /*at*/, NodeId node, std::uint32_t life) {
-  if (lives_[node] != life) reborn_ |= only(node);
+void History::on_checkpoint(const record::Checkpoint& checkpoint) {
+  std::ranges::transform(lives_, checkpoint.lives, lives_.begin(), std::ranges::max);
+}
+
+void History::on_life(Nanos at, NodeId node, std::uint32_t life) {
+  if (lives_[node] != life && !unseen_.has(at)) reborn_ |= only(node);
   lives_[node] = life;
 }
 
 void History::on_event(const record::Event& event) {
-  ++totals_.events.at(static_cast<std::size_t>(event.kind));
   on_life(event.at, event.node, event.life);
+  if (unseen_.has(event.at)) return;
+  ++totals_.events.at(static_cast<std::size_t>(event.kind));
   add(event.at, only(event.node), event);
 }
 
 void History::on_delivery(const record::Delivery& delivery) {
+  if (unseen_.has(delivery.at)) return;
   for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
     add(delivery.at, delivery.nodes, Logged{position, entry});
     if (entry.late) totals_.late_deliveries += std::popcount(delivery.nodes);
@@ -69,6 +86,7 @@ void History::on_delivery(const record::Delivery& delivery) {
 }
 
 void History::on_fault(const record::Fault& fault) {
+  if (unseen_.has(fault.at)) return;
   ++(fault.kind == record::FaultKind::omission ? totals_.omissions : totals_.other_faults);
   add(fault.at, 0, fault);
 }

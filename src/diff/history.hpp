@@ -42,9 +42,27 @@ class FirstDeliveries {
   record::Position next_ = 0;
 };
 
+// The times that one run or the other no longer has.
+class Unseen {
+ public:
+  void add(std::span<const record::Gap> gaps);
+  [[nodiscard]] bool has(Nanos at) const {
+    const auto gap = std::ranges::upper_bound(gaps_, at, {}, &record::Gap::to);
+    return gap != gaps_.end() && gap->from <= at;
+  }
+  [[nodiscard]] const std::vector<record::Gap>& gaps() const { return gaps_; }
+  // A run's history, less a start that is all unseen.
+  [[nodiscard]] record::Selection rest_of(const record::Reader& run) const {
+    return {.attempts = false, .from = has(Nanos{0}) ? run.checkpoint_before(gaps_.front().to) : kLongAgo};
+  }
+
+ private:
+  std::vector<record::Gap> gaps_;  // rising, and apart
+};
+
 class History final : record::Observer {
  public:
-  explicit History(const record::Reader& reader);
+  History(const record::Reader& reader, const Unseen& unseen);
 
   // Of the next line, or Micros::max() at the end.
   Micros next_time();
@@ -63,6 +81,7 @@ class History final : record::Observer {
  private:
   void on_part(const record::Part& part) override { note(part.program_failures); }
   void on_end(const record::RunEnd& end) override { note(end.program_failures); }
+  void on_checkpoint(const record::Checkpoint& checkpoint) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;
@@ -72,6 +91,7 @@ class History final : record::Observer {
   void add(Nanos at, NodeSet nodes, const auto& what);
   void note(const std::vector<record::ProgramFailure>& failures);
 
+  const Unseen& unseen_;
   std::vector<Line> lines_;
   std::size_t taken_ = 0;
   record::Lives lives_{};

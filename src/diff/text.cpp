@@ -173,8 +173,17 @@ std::string ending(const Comparison& comparison) {
 std::string to_text(const Comparison& comparison, const Both<record::Reader>& runs,
                     const Both<std::filesystem::path>& folders) {
   std::string text = heading(0, runs[0], folders[0]) + heading(1, runs[1], folders[1]);
+  if (!comparison.unseen.empty()) {
+    text += fmt::format("--keep has dropped {}, so only a digest of those lines is compared.\n",
+                        record::to_text(comparison.unseen));
+  }
   if (comparison.same()) return text + "The histories are the same.\n";
   text += own_nodes(0, runs) + own_nodes(1, runs);
+  if (!comparison.in_faults && !comparison.at_a_node) {
+    return text +
+           "What is left is the same, but the digests differ. So the runs differ in what was dropped, or " +
+           "number their nodes or streams differently. `kestrel replay` can bring the lines back.\n";
+  }
   std::vector<Difference> firsts;
   if (comparison.in_faults) firsts.push_back(*comparison.in_faults);
   if (comparison.at_a_node) firsts.push_back(*comparison.at_a_node);

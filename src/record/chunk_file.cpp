@@ -1,6 +1,8 @@
 #include "record/chunk_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 #include <zstd.h>
 
@@ -18,7 +20,6 @@ static_assert(std::endian::native == std::endian::little);
 static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 
 constexpr std::string_view kMagic = "KESTREL-RUN\n";
-constexpr std::uint32_t kVersion = 1;
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kLargestChunk = std::size_t{1} << 30;
 // Far more than a power loss leaves unsynced.
@@ -33,18 +34,13 @@ void write_raw(std::ostream& out, const Value* values, std::size_t count = 1) {
   out.write(reinterpret_cast<const char*>(values), static_cast<std::streamsize>(count * sizeof(Value)));
 }
 
-template <class Value>
-void read_raw(std::istream& in, Value* values, std::size_t count = 1) {
-  in.read(reinterpret_cast<char*>(values), static_cast<std::streamsize>(count * sizeof(Value)));
-}
-
 }  // namespace
 
 void throw_damaged(const char* cause) {
   throw vehicle::InputError(fmt::format("{} is damaged: {}", kRecordFile, cause));
 }
 
-ChunkWriter::ChunkWriter(std::filesystem::path file, std::uintmax_t keep)
+ChunkWriter::ChunkWriter(std::filesystem::path file, std::uintmax_t keep, std::uint32_t version)
     : file_(std::move(file)), context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   if (keep != 0) std::filesystem::resize_file(file_, keep);
   // A buffer that a full disk took only in part would be written again, whole, as the file is closed.
@@ -52,7 +48,7 @@ ChunkWriter::ChunkWriter(std::filesystem::path file, std::uintmax_t keep)
   out_.open(file_, std::ios::binary | (keep != 0 ? std::ios::app : std::ios::trunc));
   if (keep == 0) {
     out_ << kMagic;
-    write_raw(out_, &kVersion);
+    write_raw(out_, &version);
   }
 }
 
@@ -89,7 +85,8 @@ void ChunkWriter::await_sync() {
 }
 
 bool has_begun(const std::filesystem::path& file) {
-  if (!exists(file) || (is_regular_file(file) && file_size(file) < kMagic.size() + sizeof kVersion))
+  if (!exists(file) ||
+      (is_regular_file(file) && file_size(file) < kMagic.size() + sizeof kFirstVolumeVersion))
     return false;
   try {
     return ChunkReader(file).next().has_value();
@@ -99,33 +96,48 @@ bool has_begun(const std::filesystem::path& file) {
 }
 
 ChunkReader::ChunkReader(const std::filesystem::path& file)
-    : in_(file, std::ios::binary), context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
-  if (!in_ || !std::filesystem::is_regular_file(file)) {
+    : name_(file.filename()),
+      file_(std::make_shared<os::Fd>(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK))),
+      context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
+  struct stat status {};
+  if (!*file_ || ::fstat(file_->get(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    if (name_ != kRecordFile) refuse("it is missing or cannot be read");
     throw vehicle::InputError(
         fmt::format("{}: not the folder of a run: cannot read {}", file.parent_path().string(), kRecordFile));
   }
-  size_ = std::filesystem::file_size(file);
+  size_ = static_cast<std::uintmax_t>(status.st_size);
   std::string magic(kMagic.size(), '\0');
   std::uint32_t version = 0;
-  read_raw(in_, magic.data(), magic.size());
-  read_raw(in_, &version);
-  if (!in_ || magic != kMagic) throw vehicle::InputError(file.string() + ": not a Kestrel run record");
-  if (version != kVersion) {
-    throw vehicle::InputError(fmt::format("{}: the record has format version {}, and this program reads {}",
-                                          file.string(), version, kVersion));
+  if (!read_at(0, magic.data(), magic.size()) || magic != kMagic ||
+      !read_at(magic.size(), &version, sizeof version))
+    throw vehicle::InputError(file.string() + ": not a Kestrel run record");
+  if (version < kFirstVolumeVersion || version > kLaterVolumeVersion) {
+    throw vehicle::InputError(
+        fmt::format("{}: the record has format version {}, and this program reads {} and {}", file.string(),
+                    version, kFirstVolumeVersion, kLaterVolumeVersion));
   }
   offset_ = kMagic.size() + sizeof version;
+  if (ChunkKind first{};
+      version == kLaterVolumeVersion && read_at(offset_, &first, sizeof first) && first != ChunkKind::outline)
+    refuse("it has format version 2, and lacks the outline with which that begins");
+}
+
+void ChunkReader::refuse(std::string_view cause) const {
+  const std::string where = name_ == kRecordFile ? "" : fmt::format("in its older volume {}, ", name_);
+  throw_damaged(fmt::format("{}{}", where, cause).c_str());
+}
+
+bool ChunkReader::read_at(std::uintmax_t offset, void* into, std::size_t size) const {
+  return ::pread(file_->get(), into, size, static_cast<off_t>(offset)) == static_cast<ssize_t>(size);
 }
 
 std::optional<ChunkHeader> ChunkReader::next() {
   if (size_ - offset_ < sizeof header_) return {};
-  in_.seekg(static_cast<std::streamoff>(offset_));
-  read_raw(in_, &header_);
-  if (!in_ || header_.header_checksum != checksum_of(header_)) {
+  if (!read_at(offset_, &header_, sizeof header_) || header_.header_checksum != checksum_of(header_)) {
     if (only_zeros_from(offset_ + sizeof header_)) return {};
-    throw_damaged("a chunk's header fails its checksum");
+    refuse("a chunk's header fails its checksum");
   }
-  if (header_.stored_size > kLargestChunk) throw_damaged("a chunk is too large");
+  if (header_.stored_size > kLargestChunk) refuse("a chunk is too large");
   if (size_ - offset_ - sizeof header_ < header_.stored_size) return {};
   const std::uintmax_t end = offset_ + sizeof header_ + header_.stored_size;
   if (only_zeros_from(end - 1) && !read_body(offset_ + sizeof header_)) return {};
@@ -134,14 +146,13 @@ std::optional<ChunkHeader> ChunkReader::next() {
 }
 
 // After a power loss, a file system may show the unwritten end of a file as zeros.
-bool ChunkReader::only_zeros_from(std::uintmax_t offset) {
-  in_.seekg(static_cast<std::streamoff>(offset));
-  for (std::uintmax_t next = offset; next < size_; ++next) {
-    if (in_.rdbuf()->sbumpc() != 0) return false;
-    if (next - offset < kLongestZeroTail) continue;
-    throw_damaged(
-        fmt::format("over {} MiB of zeros follow its first {} bytes", kLongestZeroTail >> 20, offset_)
-            .c_str());
+bool ChunkReader::only_zeros_from(std::uintmax_t offset) const {
+  std::array<char, 512> bytes{};
+  for (std::uintmax_t next = offset; next < size_; next += bytes.size()) {
+    if (!read_at(next, bytes.data(), std::min<std::uintmax_t>(bytes.size(), size_ - next))) return false;
+    if (bytes != decltype(bytes){}) return false;
+    if (next - offset >= kLongestZeroTail)
+      refuse(fmt::format("over {} MiB of zeros follow its first {} bytes", kLongestZeroTail >> 20, offset_));
   }
   return true;
 }
@@ -149,19 +160,23 @@ bool ChunkReader::only_zeros_from(std::uintmax_t offset) {
 // False if it fails its checksum.
 bool ChunkReader::read_body(std::uintmax_t offset) {
   stored_.resize(header_.stored_size);
-  in_.seekg(static_cast<std::streamoff>(offset));
-  read_raw(in_, stored_.data(), stored_.size());
-  return in_ && XXH3_64bits(stored_.data(), stored_.size()) == header_.body_checksum;
+  return read_at(offset, stored_.data(), stored_.size()) &&
+         XXH3_64bits(stored_.data(), stored_.size()) == header_.body_checksum;
+}
+
+std::string_view ChunkReader::text() {
+  const ByteSpan bytes = columns()[0];
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 Columns ChunkReader::columns() {
-  if (!read_body(offset_ - header_.stored_size)) throw_damaged("a chunk fails its checksum");
+  if (!read_body(offset_ - header_.stored_size)) refuse("a chunk fails its checksum");
   const auto total =
       std::accumulate(header_.column_sizes.begin(), header_.column_sizes.end(), std::size_t{0});
-  if (total > kLargestChunk) throw_damaged("a chunk is too large");
+  if (total > kLargestChunk) refuse("a chunk is too large");
   raw_.resize(total);
   if (ZSTD_decompressDCtx(context_.get(), raw_.data(), total, stored_.data(), stored_.size()) != total) {
-    throw_damaged("a chunk cannot be decompressed");
+    refuse("a chunk cannot be decompressed");
   }
   Columns columns;
   ByteSpan rest = raw_;

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "os/fd.hpp"
 #include "record/columns.hpp"
 
 struct ZSTD_CCtx_s;
@@ -18,7 +19,21 @@ namespace kestrel::record {
 
 inline constexpr std::string_view kRecordFile = "record.kr";
 
-enum class ChunkKind : std::uint32_t { info, attempts, history, end, boot, lives, scarce };
+// A run's first volume is a whole record of version 1, so a short run is stored as it always was.
+inline constexpr std::uint32_t kFirstVolumeVersion = 1;
+inline constexpr std::uint32_t kLaterVolumeVersion = 2;
+
+enum class ChunkKind : std::uint32_t {
+  info,
+  attempts,
+  history,
+  end,
+  boot,
+  lives,
+  scarce,
+  outline,
+  checkpoint
+};
 
 // Stored as it is, little-endian.
 struct ChunkHeader {
@@ -39,7 +54,7 @@ bool has_begun(const std::filesystem::path& file);
 class ChunkWriter {
  public:
   // Appends after the first `keep` bytes; 0 starts the file afresh.
-  ChunkWriter(std::filesystem::path file, std::uintmax_t keep);
+  ChunkWriter(std::filesystem::path file, std::uintmax_t keep, std::uint32_t version = kFirstVolumeVersion);
   void write(ChunkKind kind, Nanos from, Nanos to, const Columns& columns);
   // Hands everything written so far to the operating system, and starts to sync it in the background.
   void flush();
@@ -53,6 +68,7 @@ class ChunkWriter {
   std::future<void> sync_;
 };
 
+// It reads the file as it was when it was opened, even if that is replaced. A copy reads on by itself.
 class ChunkReader {
  public:
   explicit ChunkReader(const std::filesystem::path& file);
@@ -62,16 +78,21 @@ class ChunkReader {
   Columns columns();
   // Where that chunk ends.
   [[nodiscard]] std::uintmax_t offset() const { return offset_; }
+  // Its first column.
+  std::string_view text();
 
  private:
-  bool only_zeros_from(std::uintmax_t offset);
+  bool read_at(std::uintmax_t offset, void* into, std::size_t size) const;
+  [[nodiscard]] bool only_zeros_from(std::uintmax_t offset) const;
   bool read_body(std::uintmax_t offset);
+  [[noreturn]] void refuse(std::string_view cause) const;
 
-  std::ifstream in_;
+  std::string name_;
+  std::shared_ptr<const os::Fd> file_;
   std::uintmax_t size_ = 0;
   std::uintmax_t offset_ = 0;
   ChunkHeader header_;
-  std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> context_;
+  std::shared_ptr<ZSTD_DCtx_s> context_;
   std::vector<char> stored_;
   std::vector<std::uint8_t> raw_;
 };

@@ -4,12 +4,14 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "can/bits.hpp"
 #include "can/purpose.hpp"
 #include "can/refusal.hpp"
 #include "can/units.hpp"
+#include "record/saved.hpp"
 #include "vehicle/scenario.hpp"
 
 namespace kestrel::record {
@@ -37,6 +39,8 @@ struct HistoryEntry {
   static constexpr HistoryEntry view(NodeSet members) {
     return {std::bit_cast<can::Bytes>(members), kViewStream, 8};
   }
+
+  KESTREL_SAVED(data, stream, size, late);
 };
 
 // Heads the entries that one node delivered at one instant, at consecutive positions.
@@ -64,6 +68,8 @@ struct Event {
   std::uint8_t size = 0;                 // submit
   bool late = false;                     // accept
   Refusal reason = Refusal::not_member;  // refuse
+
+  KESTREL_SAVED(at, position, data, life, n, stream, node, kind, size, late, reason);
 };
 
 using vehicle::DiskFate;
@@ -86,12 +92,20 @@ struct Fault {
   FaultKind ends = FaultKind::crash;  // repair
   bool lines_may_be_missing = false;  // crash: those of the last turn of a program whose machine was lost
 
+  // `classes` has the new number of each.
+  constexpr void renumber_class(std::span<const int> classes) {
+    if (class_index >= 0 && class_index < std::ssize(classes))
+      class_index = static_cast<std::int16_t>(classes[class_index]);
+  }
   // A repair ends every fault of the kind `ends` that has no `until`, and has its node, buses, side and
   // class.
   [[nodiscard]] constexpr bool repairs(const Fault& other) const {
     return kind == FaultKind::repair && other.kind == ends && other.until == kNever && other.node == node &&
            other.buses == buses && other.side == side && other.class_index == class_index;
   }
+
+  KESTREL_SAVED(at, until, side, factor, frames, class_index, kind, node, buses, disk, dominant,
+                lines_may_be_missing, ends);
 };
 
 // A change in what a computer holds of the log, other than by delivering it. Records store these kinds.

@@ -232,8 +232,7 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const
     } else if (tag == Tag::fault) {
       Fault fault;
       code_fault(in, fault);
-      if (fault.class_index >= 0 && fault.class_index < std::ssize(classes))
-        fault.class_index = static_cast<std::int16_t>(classes[fault.class_index]);
+      fault.renumber_class(classes);
       observer.on_fault(fault);
     } else {
       Delivery delivery;

@@ -3,8 +3,7 @@
 
 #include <span>
 
-#include "record/events.hpp"
-#include "record/run.hpp"
+#include "record/checkpoint.hpp"
 
 namespace kestrel::record {
 
@@ -24,6 +23,13 @@ class Observer {
 
   // From a Reader, before all else, for each time that the run was started or resumed.
   virtual void on_part(const Part& /*part*/) {}
+  // From a Reader, wherever it goes on without having passed on what came just before: at the start of a
+  // window, and after a gap in the record.
+  virtual void on_checkpoint(const Checkpoint& checkpoint) {
+    for (NodeId node = 0; node < kMaxNodes; ++node) {
+      if (checkpoint.lives[node] > 1) on_life(checkpoint.at, node, checkpoint.lives[node]);
+    }
+  }
   // Precedes the first line of each of a node's lives after the first.
   virtual void on_life(Nanos /*at*/, NodeId /*node*/, std::uint32_t /*life*/) {}
   // The bytes of a long message. They come just before each event and delivery that has it.
@@ -36,6 +42,8 @@ class Observer {
   virtual void on_attempts(std::span<const Attempt> /*attempts*/) {}
   // The attempts before time 0, at negative times. No promise is judged by them.
   virtual void on_boot(std::span<const Attempt> /*attempts*/) {}
+  // From a Reader: a stretch in which a message was scarce has begun, with kNever, or has ended.
+  virtual void on_scarce(Nanos /*from*/, Nanos /*until*/) {}
   // Everything before `at` has been passed on.
   virtual void on_progress(Nanos /*at*/) {}
   virtual void on_end(const RunEnd& /*end*/) {}

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
+#include <numeric>
 #include <set>
 
 #include "record/attempt_codec.hpp"
 #include "record/history_codec.hpp"
+#include "record/life_counter.hpp"
 #include "record/run_json.hpp"
+#include "record/state.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::record {
@@ -16,17 +18,10 @@ namespace {
 // More than a killed part can have run on past its record, even if its machine lost power.
 constexpr Nanos kPastAnyLoss = std::chrono::seconds(1);
 
-std::string_view text_of(ChunkReader& chunks) {
-  const ByteSpan bytes = chunks.columns()[0];
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
-Lives lives_in(ChunkReader& chunks) {
-  const ByteSpan bytes = chunks.columns()[0];
-  Lives lives;
-  if (bytes.size() != sizeof lives) throw_damaged("a list of lives has the wrong size");
-  std::memcpy(lives.data(), bytes.data(), sizeof lives);
-  return lives;
+Nanos start_of(ChunkReader volume) {
+  const auto header = volume.next();
+  if (!header) throw_damaged("one of its volumes is empty");
+  return header->from;
 }
 
 // A fleet's folder has no record of its own. That of a shard need not have the first vehicle.
@@ -44,73 +39,75 @@ std::filesystem::path record_in(const std::filesystem::path& directory) {
                                         directory.string(), vehicles.begin()->string()));
 }
 
-class ResumeFinder final : public Observer {
- public:
-  explicit ResumeFinder(NodeSet first_nodes) {
-    for_each_node(first_nodes, [&](NodeId node) { point.lives[node] = 1; });
-  }
-  void on_life(Nanos /*at*/, NodeId node, std::uint32_t life) override {
-    point.lives[node] = std::max(point.lives[node], life);
-  }
-  // A life can end before its first line.
-  void on_fault(const Fault& fault) override {
-    if (fault.kind == FaultKind::restart && fault.node != kNoNode) ++point.lives[fault.node];
-  }
-  void on_end(const RunEnd& end) override {
-    if (!end.clock) return;
-    point.last_end = end.at;
-    point.clock_at_last_end = *end.clock;
-  }
-
-  ResumePoint point;
-};
-
 }  // namespace
 
-Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directory)) {
-  ChunkReader chunks(file_);
-  const auto header = chunks.next();
-  if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");
-  info_ = parse_run_info(text_of(chunks));
-  const NodeSet first_nodes = info_.vehicle.all_nodes();
-  parts_.push_back({info_.provenance.version,
-                    {},
-                    false,
-                    info_.program_failures,
-                    info_.lineage.size(),
-                    info_.vehicle.urgent_deadline()});
-  try {
-    while (const auto later = chunks.next()) {
-      if (later->kind == ChunkKind::info) {
-        RunInfo next = parse_run_info(text_of(chunks));
-        // Within a part, each has the failures of those before it.
-        if (next.lineage == info_.lineage) parts_.back().program_failures.clear();
-        if (next.lineage.empty()) next.lineage = info_.lineage;  // 0.4.0 has resumed it
-        info_ = std::move(next);
-        parts_.push_back({info_.provenance.version, parts_.back().to, false, info_.program_failures,
-                          info_.lineage.size(), info_.vehicle.urgent_deadline()});
-      } else if (later->kind != ChunkKind::attempts) {
-        parts_.back().to = std::max(parts_.back().to, later->to);
-        parts_.back().finished = later->kind == ChunkKind::end;
-        if (parts_.back().finished) parts_.back().program_failures.clear();
-      }
-    }
-  } catch (const vehicle::InputError&) {
-    // The names still serve to read the disks. Reading the history finds the same damage, and reports it.
+Reader::Reader(const std::filesystem::path& directory)
+    : directory_(directory), newest_(record_in(directory)) {
+  ChunkReader chunks = newest_;
+  const auto take = [&](const ChunkHeader& header) {
+    outline_.add(header.kind, header.to, Outline::needs_text(header.kind) ? chunks.text() : "");
+    if (header.kind != ChunkKind::attempts)
+      extent_ = {chunks.offset(), header.to, header.kind == ChunkKind::end, outline_.volume};
+  };
+  auto header = chunks.next();
+  if (header && header->kind == ChunkKind::outline) {
+    load_state(chunks.columns()[0], outline_);
+    header = chunks.next();
+    if (!header || header->kind != ChunkKind::checkpoint) throw_damaged("its checkpoint is cut short");
   }
-  info_.first_nodes = first_nodes;
+  if (!header || header->kind == ChunkKind::attempts) throw_damaged("it does not begin with its vehicle");
+  take(*header);
+  try {
+    while ((header = chunks.next())) take(*header);
+  } catch (const vehicle::InputError&) {
+    damage_ = std::current_exception();  // the names still serve to read the disks
+  }
+  info_ = parse_run_info(outline_.starts.back().info);
+  info_.lineage = outline_.lineage;
+  info_.first_nodes = outline_.first_nodes;
 }
 
 Extent Reader::extent() const {
-  ChunkReader chunks(file_);
-  Extent extent;
-  while (const auto header = chunks.next()) {
-    // Attempts count only once the history that goes with them is there.
-    if (header->kind != ChunkKind::attempts)
-      extent = {chunks.offset(), header->to, header->kind == ChunkKind::end};
-  }
-  return extent;
+  if (damage_) std::rethrow_exception(damage_);
+  return extent_;
 }
+
+std::vector<Gap> Reader::gaps_between(Nanos from, Nanos to) const {
+  std::vector<Gap> between = gaps();
+  std::erase_if(between, [&](const Gap& gap) { return gap.to <= from || gap.from >= to; });
+  return between;
+}
+
+std::pair<Volume, ChunkReader> Reader::open(Volume volume) const {
+  while ((volume = outline_.kept_from(volume)) < outline_.volume) {
+    try {
+      return {volume, ChunkReader(volume_file(directory_, volume))};
+    } catch (const vehicle::InputError&) {
+      std::vector<Gap> gaps = Reader(directory_).gaps();
+      std::erase_if(gaps, [this](const Gap& gap) { return gap.first >= outline_.volume; });
+      if (!gaps.empty() && gaps.back().end > outline_.volume)
+        gaps.back() = {gaps.back().first, outline_.volume, gaps.back().from, start_of(newest_)};
+      outline_.gaps = std::move(gaps);
+      if (outline_.kept_from(volume) == volume) throw;
+    }
+  }
+  return {outline_.volume, newest_};
+}
+
+Volume Reader::volume_at(Nanos at) const {
+  if (at >= start_of(newest_)) return outline_.volume;
+  if (at <= Nanos{0}) return 0;
+  const auto gap = std::ranges::upper_bound(gaps(), at, {}, &Gap::to);
+  if (gap != gaps().end() && gap->from <= at) return gap->first;
+  Volume first = gap == gaps().begin() ? 0 : std::prev(gap)->end;
+  for (Volume end = gap == gaps().end() ? outline_.volume : gap->first; first + 1 < end;) {
+    const Volume middle = std::midpoint(first, end);
+    (start_of(open(middle).second) <= at ? first : end) = middle;
+  }
+  return first;
+}
+
+Nanos Reader::checkpoint_before(Nanos at) const { return std::min(at, start_of(open(volume_at(at)).second)); }
 
 void Reader::replay(Observer& observer, const Selection& selection) const {
   Playback playback(*this, observer, selection);
@@ -119,63 +116,114 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
 }
 
 ResumePoint Reader::resume_point() const {
-  ResumeFinder finder(info_.first_nodes);
-  replay(finder, {.attempts = false});
-  ResumePoint& point = finder.point;
-  point.at = std::max(extent().to, Nanos{0});
-  int kills = 0;  // since the record's time last moved on
-  std::optional<Lineage> lineage;
-  ChunkReader chunks(file_);
-  while (const auto header = chunks.next()) {
-    if (header->kind == ChunkKind::info) {
-      const Lineage next = parse_run_info(text_of(chunks)).lineage;
-      if (std::exchange(lineage, next) != next || next.empty()) ++kills;
-    } else if (header->kind == ChunkKind::history || header->kind == ChunkKind::end) {
-      kills = header->kind == ChunkKind::end ? 0 : 1;
-    } else if (header->kind == ChunkKind::lives) {
-      std::ranges::transform(point.lives, lives_in(chunks), point.lives.begin(), std::ranges::max);
-    }
+  LifeCounter counter(info_.first_nodes);
+  replay(counter, {.attempts = false, .from = checkpoint_before(kNever)});
+  ResumePoint point{.at = std::max(extent().to, Nanos{0})};
+  point.restart = point.at + outline_.kills * kPastAnyLoss;
+  std::ranges::transform(counter.begun, outline_.reserved, point.lives.begin(), std::ranges::max);
+  for (const Start& start : outline_.starts | std::views::reverse) {
+    const RunEnd end = start.end.empty() ? RunEnd{} : parse_run_end(start.end);
+    if (!end.clock) continue;
+    point.last_end = end.at;
+    point.clock_at_last_end = *end.clock;
+    break;
   }
-  point.restart = point.at + kills * kPastAnyLoss;
   return point;
 }
 
 Playback::Playback(const Reader& reader, Observer& observer, const Selection& selection)
-    : vehicle_(reader.info().vehicle),
-      observer_(observer),
-      selection_(selection),
-      whole_(reader.extent().bytes),
-      chunks_(reader.file_) {
+    : reader_(reader), observer_(observer), selection_(selection), whole_(reader.extent()) {
   for (const Part& part : reader.parts()) observer.on_part(part);
+  enter(std::max(selection.after.volume, reader.volume_at(selection.from)), false);
+}
+
+void Playback::enter(Volume volume, bool follows) {
+  std::tie(volume_, chunks_) = reader_.open(volume);
+  follows_ = follows && volume_ == volume;
+}
+
+bool Playback::enter_next() {
+  if (volume_ == whole_.volume) return false;
+  const Volume left = volume_;
+  enter(left + 1, true);
+  const auto gap = std::ranges::upper_bound(reader_.gaps(), left + 1, {}, &Gap::end);
+  // A live run may meanwhile have dropped the one that was being read, too.
+  if (follows_ ? reached_ != start_of(*chunks_) : gap->first > left && reached_ != gap->from)
+    throw_damaged(fmt::format("{} is cut short", volume_file({}, left).string()).c_str());
+  return true;
 }
 
 bool Playback::step() {
-  const auto header = chunks_.next();
-  if (!header || chunks_.offset() > whole_) return false;
-  if (header->kind == ChunkKind::info) {
-    const vehicle::Vehicle& latest = selection_.as_of != nullptr ? *selection_.as_of : vehicle_;
-    classes_.clear();
-    for (const vehicle::MessageClass& each : parse_run_info(text_of(chunks_)).vehicle.classes)
-      classes_.push_back(latest.find_class(each.name).value_or(-1));
-  }
-  if (header->to < selection_.from) return true;
+  const auto header = chunks_->next();
+  if (!header) return enter_next();
+  const std::pair place(volume_, chunks_->offset());
+  if (place > std::pair(whole_.volume, whole_.bytes)) return false;
   // A frame that starts just before a chunk's end is stored in the next chunk.
   if (header->from > selection_.to + std::chrono::milliseconds(5)) return false;
-  if ((header->kind == ChunkKind::attempts || header->kind == ChunkKind::boot) && selection_.attempts) {
-    ColumnReader columns(chunks_.columns());
-    AttemptCodec codec(vehicle_);
-    for (attempts_.clear(); !columns.empty();) attempts_.push_back(codec.get(columns));
-    header->kind == ChunkKind::boot ? observer_.on_boot(attempts_) : observer_.on_attempts(attempts_);
-  } else if (header->kind == ChunkKind::history) {
-    if (selection_.history) {
-      ColumnReader columns(chunks_.columns());
-      HistoryCodec(vehicle_).get_all(columns, observer_, classes_);
-    }
-    observer_.on_progress(header->to);
-  } else if (header->kind == ChunkKind::end) {
-    observer_.on_end(parse_run_end(text_of(chunks_)));
-  }
+  if (header->kind == ChunkKind::history) reached_ = header->to;
+  if (header->kind == ChunkKind::info) take_vehicle(chunks_->text());
+  if (header->kind == ChunkKind::outline) take_outline();
+  if (header->to >= selection_.from && place > std::pair(selection_.after.volume, selection_.after.bytes))
+    pass_on(*header);
   return true;
+}
+
+void Playback::take_outline() {
+  Outline outline;
+  load_state(chunks_->columns()[0], outline);
+  const auto differs = std::ranges::mismatch(outline.lineage, reader_.info().lineage).in1;
+  if (outline.volume != volume_ || differs != outline.lineage.end() || outline.starts.empty())
+    throw_damaged(fmt::format("{} is of another run", volume_file({}, volume_).string()).c_str());
+  take_vehicle(outline.starts.back().info);
+}
+
+void Playback::take_vehicle(std::string_view info) {
+  if (info == info_) return;
+  info_ = info;
+  running_ = parse_run_info(info).vehicle;
+  const vehicle::Vehicle& latest = selection_.as_of != nullptr ? *selection_.as_of : reader_.info().vehicle;
+  classes_.clear();
+  for (const vehicle::MessageClass& each : running_.classes)
+    classes_.push_back(latest.find_class(each.name).value_or(-1));
+}
+
+void Playback::pass_on(const ChunkHeader& header) {
+  const vehicle::Vehicle& vehicle = reader_.info().vehicle;
+  if ((header.kind == ChunkKind::attempts || header.kind == ChunkKind::boot) && selection_.attempts) {
+    ColumnReader columns(chunks_->columns());
+    AttemptCodec codec(vehicle);
+    for (attempts_.clear(); !columns.empty();) attempts_.push_back(codec.get(columns));
+    header.kind == ChunkKind::boot ? observer_.on_boot(attempts_) : observer_.on_attempts(attempts_);
+  } else if (header.kind == ChunkKind::history) {
+    if (selection_.history) {
+      ColumnReader columns(chunks_->columns());
+      HistoryCodec(vehicle).get_all(columns, observer_, classes_);
+    }
+    observer_.on_progress(header.to);
+  } else if (header.kind == ChunkKind::scarce) {
+    for (ColumnReader columns(chunks_->columns()); !columns.empty();) {
+      Nanos from{};
+      Nanos until{};
+      columns.near(Column::tag, from, Nanos{0});
+      columns.near(Column::tag, until, from);
+      observer_.on_scarce(from, until);
+    }
+  } else if (header.kind == ChunkKind::end) {
+    observer_.on_end(parse_run_end(chunks_->text()));
+  } else if (header.kind == ChunkKind::checkpoint && !follows_) {
+    pass_on_checkpoint();
+  }
+}
+
+void Playback::pass_on_checkpoint() {
+  const Columns columns = chunks_->columns();
+  Checkpoint checkpoint;
+  load_state(columns[0], checkpoint);
+  checkpoint.checker.assign(columns[1].begin(), columns[1].end());
+  checkpoint.eras.assign(columns[2].begin(), columns[2].end());
+  checkpoint.vehicle = &running_;
+  for (Fault& fault : checkpoint.faults) fault.renumber_class(classes_);
+  observer_.on_checkpoint(checkpoint);
 }
 
 }  // namespace kestrel::record

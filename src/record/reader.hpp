@@ -1,13 +1,22 @@
-// Reads DIR/record.kr, in flat memory.
+// Reads a run's record, in flat memory. To open it, or to find a window in it, takes the same time however
+// long the run was.
 #pragma once
 
 #include <array>
 #include <filesystem>
 
-#include "record/chunk_file.hpp"
 #include "record/observer.hpp"
+#include "record/outline.hpp"
 
 namespace kestrel::record {
+
+// How much of the record is whole, and how far in bus time that reaches.
+struct Extent {
+  std::uintmax_t bytes = 0;  // of the newest volume
+  Nanos to = kLongAgo;
+  bool finished = false;  // it closes with the end of a run
+  Volume volume = 0;
+};
 
 struct Selection {
   bool history = true;
@@ -17,6 +26,8 @@ struct Selection {
   Nanos to = kNever;
   // Classes are numbered as in this vehicle. By default, the record's latest.
   const vehicle::Vehicle* as_of = nullptr;
+  // Only what has been added since an earlier Reader gave this.
+  Extent after{};
 };
 
 // Where a resumed run carries on: it adds a power_cycle fault at `at`, then a restart for each node.
@@ -36,30 +47,38 @@ struct ResumePoint {
   }
 };
 
-// How much of the file is whole, and how far in bus time that reaches.
-struct Extent {
-  std::uintmax_t bytes = 0;
-  Nanos to = kLongAgo;
-  bool finished = false;  // it closes with the end of a run
-};
-
+// It shows the record as it was when it was opened. To follow a live run, open it again.
 class Reader {
  public:
   // Throws vehicle::InputError if there is no record, or it is damaged or of another version.
   explicit Reader(const std::filesystem::path& directory);
 
   [[nodiscard]] const RunInfo& info() const { return info_; }
-  [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
+  [[nodiscard]] const Outline& outline() const { return outline_; }
+  [[nodiscard]] const std::vector<Part>& parts() const { return outline_.parts; }
+  // What --keep has dropped. A replay adds what a live run has dropped before it could be read.
+  [[nodiscard]] const std::vector<Gap>& gaps() const { return outline_.gaps; }
+  [[nodiscard]] std::vector<Gap> gaps_between(Nanos from, Nanos to) const;
   [[nodiscard]] Extent extent() const;
+  // The latest time up to `at` from which a replay misses nothing of how things stood.
+  [[nodiscard]] Nanos checkpoint_before(Nanos at) const;
   void replay(Observer& observer, const Selection& selection = {}) const;
   [[nodiscard]] ResumePoint resume_point() const;
 
  private:
   friend class Playback;
 
-  std::filesystem::path file_;
+  // That volume or, if it has been dropped, the next that has not.
+  [[nodiscard]] std::pair<Volume, ChunkReader> open(Volume volume) const;
+  // The one that holds that time, or would if it had not been dropped.
+  [[nodiscard]] Volume volume_at(Nanos at) const;
+
+  std::filesystem::path directory_;
+  ChunkReader newest_;  // at its start
+  mutable Outline outline_;
   RunInfo info_;
-  std::vector<Part> parts_;
+  Extent extent_;
+  std::exception_ptr damage_;
 };
 
 // A replay that goes one chunk at a time, so that its caller can read several records side by side.
@@ -70,13 +89,25 @@ class Playback {
   bool step();
 
  private:
-  const vehicle::Vehicle& vehicle_;
+  void enter(Volume volume, bool follows);
+  bool enter_next();
+  void pass_on(const ChunkHeader& header);
+  void pass_on_checkpoint();
+  void take_outline();
+  void take_vehicle(std::string_view info);
+
+  const Reader& reader_;
   Observer& observer_;
   Selection selection_;
-  std::uintmax_t whole_;
-  ChunkReader chunks_;
+  Extent whole_;
+  Volume volume_ = 0;
+  std::optional<ChunkReader> chunks_;
+  bool follows_ = false;  // the volume before this one has been read
+  Nanos reached_ = kLongAgo;
   std::vector<Attempt> attempts_;
-  std::vector<int> classes_;  // of the part in hand, as the selection numbers them
+  std::string info_;          // of the part in hand
+  vehicle::Vehicle running_;  // likewise
+  std::vector<int> classes_;  // of that vehicle, as the selection numbers them
 };
 
 }  // namespace kestrel::record

@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "record/saved.hpp"
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::record {
@@ -45,6 +47,8 @@ struct ProgramFailure {
 
   // One sentence, which names the node.
   [[nodiscard]] std::string text() const;
+
+  KESTREL_SAVED(at, node, life, cause, error);
 };
 
 // The number of each node's latest life, or 0.
@@ -75,7 +79,25 @@ struct Part {
   std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
   std::size_t words = 0;                           // of its lineage
   Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
+
+  KESTREL_SAVED(version, to, finished, program_failures, words, urgent_deadline);
 };
+
+// A long record is cut into files, which count from 0.
+using Volume = std::uint64_t;
+
+// Consecutive volumes that have been dropped, and the bus time that they covered.
+struct Gap {
+  Volume first = 0;
+  Volume end = 0;
+  Nanos from{};
+  Nanos to{};
+
+  KESTREL_SAVED(first, end, from, to);
+};
+
+// Such as "0.000 to 56.000 s and 58.000 to 90.000 s".
+std::string to_text(std::span<const Gap> gaps);
 
 // Written when a run ends in good order.
 struct RunEnd {
@@ -87,6 +109,8 @@ struct RunEnd {
   std::vector<ProgramFailure> program_failures{};  // by time
   std::optional<Nanos> clock{};                    // what the nodes' clocks showed at `at`
   NodeSet never_started = 0;                       // in this part, as when a rig did not come
+
+  KESTREL_SAVED(at, submits_end, wall_s, marks, counters, program_failures, clock, never_started);
 };
 
 }  // namespace kestrel::record

@@ -1,23 +1,39 @@
 #include "record/scarce_lines.hpp"
 
-#include "record/chunk_file.hpp"
-#include "record/columns.hpp"
-
 namespace kestrel::record {
+namespace {
 
-ScarceLines::ScarceLines(const std::filesystem::path& directory, Observer& next) : next_(next) {
-  ChunkReader chunks(directory / kRecordFile);
-  Nanos end{};
-  while (const auto header = chunks.next()) {
-    if (header->kind == ChunkKind::history) end = header->to;
-    if (header->kind != ChunkKind::scarce) continue;
-    for (ColumnReader columns(chunks.columns()); !columns.empty();) {
-      Nanos from{};
-      columns.near(Column::tag, from, Nanos{0});
-      columns.near(Column::tag, stretches_[from], from);
-    }
+struct ScarceStretches final : Observer {
+  void on_scarce(Nanos from, Nanos until) override {
+    if (from >= first && from <= last) found[from] = until;
   }
-  for (auto& [from, until] : stretches_) until = std::min(until, end);
+  void on_progress(Nanos at) override { reached = at; }
+  [[nodiscard]] bool any_open() const { return !found.empty() && found.rbegin()->second == kNever; }
+
+  Nanos first{};
+  Nanos last{};
+  Nanos reached{};
+  std::map<Nanos, Nanos> found;
+};
+
+}  // namespace
+
+ScarceLines::ScarceLines(const Reader& reader, const Selection& selection, Observer& next) : next_(next) {
+  // The checker notices a stretch only with the next line.
+  constexpr Nanos kNoticedWithin = std::chrono::seconds(1);
+  ScarceStretches stretches;
+  stretches.first = selection.after.bytes != 0 ? selection.after.to : selection.from;
+  stretches.last = selection.to;
+  Playback playback(reader, stretches,
+                    {.history = false, .attempts = false, .from = selection.from, .after = selection.after});
+  while ((stretches.reached - kNoticedWithin <= selection.to || stretches.any_open()) && playback.step()) {
+  }
+  stretches_ = std::move(stretches.found);
+  // One whose end is not in the record lasts as far as the record goes.
+  for (auto& [from, until] : stretches_) {
+    const std::vector<Gap> later = until == kNever ? reader.gaps_between(from, kNever) : std::vector<Gap>();
+    until = std::min(until, later.empty() ? stretches.reached : later.front().from);
+  }
 }
 
 Observer& ScarceLines::through(Nanos at) {

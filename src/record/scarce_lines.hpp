@@ -2,17 +2,16 @@
 // stretch has ended.
 #pragma once
 
-#include <filesystem>
 #include <map>
 
-#include "record/observer.hpp"
+#include "record/reader.hpp"
 
 namespace kestrel::record {
 
 class ScarceLines final : public Observer {
  public:
-  // Passes the history of that folder's record on to `next`.
-  ScarceLines(const std::filesystem::path& directory, Observer& next);
+  // For a replay of that selection, which it passes on to `next`.
+  ScarceLines(const Reader& reader, const Selection& selection, Observer& next);
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override { next_.on_life(at, node, life); }
   void on_body(ByteSpan body) override { next_.on_body(body); }

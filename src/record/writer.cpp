@@ -1,10 +1,12 @@
 #include "record/writer.hpp"
 
 #include "record/attempt_codec.hpp"
-#include "record/chunk_file.hpp"
 #include "record/history_codec.hpp"
+#include "record/history_digest.hpp"
+#include "record/life_counter.hpp"
 #include "record/reader.hpp"
 #include "record/run_json.hpp"
+#include "record/volumes.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::record {
@@ -15,9 +17,42 @@ constexpr Nanos kChunkLength = std::chrono::milliseconds(250);
 
 }  // namespace
 
+// What the record itself puts in a checkpoint.
+struct Carried final : Observer {
+  Carried(const RunInfo& info, const std::optional<Reader>& earlier)
+      : lives(earlier ? earlier->info().first_nodes : info.vehicle.all_nodes()) {
+    if (earlier) earlier->replay(*this, {.attempts = false, .from = earlier->checkpoint_before(kNever)});
+  }
+  void on_checkpoint(const Checkpoint& checkpoint) override {
+    lives.on_checkpoint(checkpoint);
+    digest.on_checkpoint(checkpoint);
+  }
+  void on_life(Nanos at, NodeId node, std::uint32_t life) override { lives.on_life(at, node, life); }
+  void on_event(const Event& event) override { digest.on_event(event); }
+  void on_delivery(const Delivery& delivery) override { digest.on_delivery(delivery); }
+  void on_fault(const Fault& fault) override {
+    lives.on_fault(fault);
+    digest.on_fault(fault);
+  }
+
+  LifeCounter lives;
+  HistoryDigest digest;
+};
+
+Nanos volume_length(Nanos kept_span) {
+  // A checkpoint is as large as about a second of the record. A resume reads the newest volume through.
+  constexpr Nanos kShortest = std::chrono::seconds(1);
+  constexpr Nanos kLongest = std::chrono::seconds(64);
+  constexpr int kInASpan = 8;
+  return std::clamp(kept_span / kInASpan, kShortest, kLongest);
+}
+
 struct Writer::State {
-  State(const std::filesystem::path& directory, const RunInfo& info, std::uintmax_t keep, Nanos start)
-      : vehicle(info.vehicle), file(directory / kRecordFile, keep), from(start) {}
+  State(const std::filesystem::path& directory, const RunInfo& info, const std::optional<Reader>& earlier)
+      : vehicle(info.vehicle),
+        carried(info, earlier),
+        file(directory, earlier),
+        from(earlier ? earlier->extent().to : kLongAgo) {}
 
   void write_text(ChunkKind kind, Nanos at, std::string_view text) {
     file.write(kind, at, at, {ByteSpan(reinterpret_cast<const std::uint8_t*>(text.data()), text.size())});
@@ -42,8 +77,21 @@ struct Writer::State {
     from = to;
   }
 
+  void begin_volume_if_due() {
+    if (!keeping || from < file.began() + volume_length(keeping->span)) return;
+    Checkpoint checkpoint;
+    checkpoint.at = from;
+    checkpoint.lives = carried.lives.named;
+    checkpoint.begun = carried.lives.begun;
+    checkpoint.digest = carried.digest.value();
+    keeping->fill(checkpoint);
+    file.begin_next(checkpoint, *keeping);
+  }
+
   vehicle::Vehicle vehicle;
-  ChunkWriter file;
+  Carried carried;  // read before `file` cuts off a torn tail
+  Volumes file;
+  std::optional<Keeping> keeping;
   Nanos from;
   Nanos passed_on = kLongAgo;
   AttemptCodec attempts{vehicle};
@@ -54,11 +102,15 @@ struct Writer::State {
 };
 
 Writer::Writer(const std::filesystem::path& directory, const RunInfo& info, Mode mode) {
-  const Extent kept = mode == Mode::append ? Reader(directory).extent() : Extent{};
-  state_ = std::make_unique<State>(directory, info, kept.bytes, kept.to);
+  state_ = std::make_unique<State>(directory, info,
+                                   mode == Mode::append ? std::optional(Reader(directory)) : std::nullopt);
   amend(info);
   vehicle::sync_to_disk(directory);
 }
+
+void Writer::keep(Keeping keeping) { state_->keeping = std::move(keeping); }
+
+const std::vector<Gap>& Writer::gaps() const { return state_->file.gaps(); }
 
 void Writer::amend(const RunInfo& info) { state_->write_text(ChunkKind::info, state_->from, to_json(info)); }
 
@@ -79,16 +131,26 @@ void Writer::flush() {
 Writer::~Writer() = default;
 
 void Writer::on_life(Nanos at, NodeId node, std::uint32_t life) {
+  state_->carried.on_life(at, node, life);
   state_->history.put_life(state_->history_columns, at, node, life);
 }
 
 void Writer::on_body(ByteSpan body) { state_->history.put_body(state_->history_columns, body); }
 
-void Writer::on_event(const Event& event) { state_->history.put(state_->history_columns, event); }
+void Writer::on_event(const Event& event) {
+  state_->carried.on_event(event);
+  state_->history.put(state_->history_columns, event);
+}
 
-void Writer::on_delivery(const Delivery& delivery) { state_->history.put(state_->history_columns, delivery); }
+void Writer::on_delivery(const Delivery& delivery) {
+  state_->carried.on_delivery(delivery);
+  state_->history.put(state_->history_columns, delivery);
+}
 
-void Writer::on_fault(const Fault& fault) { state_->history.put(state_->history_columns, fault); }
+void Writer::on_fault(const Fault& fault) {
+  state_->carried.on_fault(fault);
+  state_->history.put(state_->history_columns, fault);
+}
 
 void Writer::on_holding(const Holding& holding) { state_->history.put(state_->history_columns, holding); }
 
@@ -109,7 +171,9 @@ void Writer::on_boot(std::span<const Attempt> attempts) {
 
 void Writer::on_progress(Nanos at) {
   state_->passed_on = at;
-  if (at >= state_->from + kChunkLength) state_->close_chunks(at);
+  if (at < state_->from + kChunkLength) return;
+  state_->close_chunks(at);
+  state_->begin_volume_if_due();
 }
 
 void Writer::on_end(const RunEnd& end) {

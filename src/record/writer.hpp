@@ -1,12 +1,24 @@
-// Writes DIR/record.kr. It stays readable, less its last moments, after a kill or a power loss.
+// Writes a run's record. It stays readable, less its last moments, after a kill or a power loss.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "record/observer.hpp"
+#include "record/outline.hpp"
 
 namespace kestrel::record {
+
+// How a record is cut into volumes, and which of them may go.
+struct Keeping {
+  Nanos span = kNever;                              // older ones may
+  std::function<void(Checkpoint&)> fill;            // adds what the record does not know itself
+  std::function<bool(Nanos from, Nanos to)> needs;  // whether that stretch must stay all the same
+};
+
+// The bus time that each volume covers.
+Nanos volume_length(Nanos kept_span);
 
 class Writer final : public Observer {
  public:
@@ -20,6 +32,9 @@ class Writer final : public Observer {
   Writer(const std::filesystem::path& directory, const RunInfo& info, Mode mode = Mode::create);
   ~Writer() override;
 
+  // Without this, all goes into one volume.
+  void keep(Keeping keeping);
+  [[nodiscard]] const std::vector<Gap>& gaps() const;
   // Of the same vehicle.
   void amend(const RunInfo& info);
   // Before they begin, so that a kill cannot make a later part use their numbers again.

@@ -37,26 +37,6 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
   if (vehicle.plant) require_program(vehicle::kPlantName, vehicle.plant->program);
 }
 
-class EarlierParts final : public store::UnmarkedDisks {
- public:
-  void on_fault(const record::Fault& fault) override {
-    store::UnmarkedDisks::on_fault(fault);
-    new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
-    if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt) kept.reset();
-  }
-  void on_event(const record::Event& event) override {
-    if (event.kind != record::EventKind::accept) return;
-    if (std::exchange(new_part_, false)) accepted = event.position;
-    kept = std::max(kept.value_or(0), event.position);
-  }
-
-  std::optional<record::Position> accepted;  // first, in the last part that accepted anything
-  std::optional<record::Position> kept;      // the last accepted, unless a disk has been harmed since
-
- private:
-  bool new_part_ = true;
-};
-
 // The whole run is judged by its latest vehicle.
 void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& next) {
   const auto breaches_under = [&](const vehicle::Vehicle& vehicle) {
@@ -67,7 +47,7 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
     return checker.finish({}).violations();
   };
   const vehicle::Vehicle& earlier = reader.info().vehicle;
-  if (next == earlier || breaches_under(next) >= breaches_under(earlier)) return;
+  if (is_judged_alike(earlier, next) || breaches_under(next) >= breaches_under(earlier)) return;
   throw InputError(
       next.bound.removal != earlier.bound.removal
           ? "a longer removal_ms would excuse a breach in its record; resume it with the one it had"
@@ -86,7 +66,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
 
   const bool by_hand = options.nodes == Nodes::by_hand;
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
-  EarlierParts parts;
+  store::UnmarkedDisks parts;
   std::map<NodeId, std::optional<record::Position>> highest;
   std::vector<std::pair<fs::path, store::Reach>> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
@@ -97,6 +77,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (kinship == store::Kinship::blank) return;
     const store::Reach reach = store::reach_of(disk);
     admission.disks_date = std::max(admission.disks_date, std::chrono::seconds(reach.date_s));
+    admission.log_from = std::max(admission.log_from, reach.retained_from);
     if (kinship == store::Kinship::own) marked.emplace_back(disk, reach);
   });
   // Copies that were gathered show a record's age even if their machines come late.
@@ -105,7 +86,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (store::kinship_of(disk, info.lineage) == store::Kinship::later)
       store::require_kin(disk, info.lineage);
   });
-  reader.replay(parts);  // the attempts too, which finds any damage
+  // The attempts too, which finds any damage in the volume that is to be added to.
+  reader.replay(parts, {.from = parts.empty() ? reader.checkpoint_before(kNever) : kLongAgo});
   parts.finish();
   for (const auto& [disk, reach] : marked) {
     if (!parts.eras.rules_out(reach, info.vehicle)) continue;
@@ -118,7 +100,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   // The disks may have been copied while the last part still ran. But before 0.5.0 a power loss of the host
   // could cost a run's own disks their last accepts.
   const bool may_lag = info.lineage.empty() && !by_hand && info.remote_disks == 0;
-  const auto needed = may_lag ? parts.accepted : std::max(parts.accepted, parts.kept);
+  const auto first = parts.eras.first_accept_of_part();
+  const auto needed = may_lag ? first : std::max(first, parts.eras.last_safe_accept());
   if (needed && verify::keeps_log(info.protocol)) admission.roll = {info.vehicle.computers(), *needed};
   admission.eras = parts.eras;
   admission.earlier = info.vehicle;
@@ -157,6 +140,14 @@ bool DiskRoll::close() {
 // As group/founder counts a quorum.
 bool DiskRoll::could_go_astray() const {
   return needed_ && ((computers_ & ~heard_) == 0 || 2 * std::popcount(written_) > std::popcount(computers_));
+}
+
+bool is_judged_alike(vehicle::Vehicle earlier, vehicle::Vehicle next) {
+  for (vehicle::Vehicle* vehicle : {&earlier, &next}) {
+    for (vehicle::Node& node : vehicle->nodes) node.program.clear();
+    vehicle->plant.reset();
+  }
+  return earlier == next;
 }
 
 Admission admit(const Job& job, const RunOptions& options) {

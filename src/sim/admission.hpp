@@ -35,7 +35,11 @@ struct Admission {
   store::KnownEras eras{};            // to hold their disks against
   vehicle::Vehicle earlier{};         // likewise
   std::chrono::seconds disks_date{};  // the latest in the run's folder
+  record::Position log_from = 0;      // where a retention limit has cut the log there
 };
+
+// They differ at most in their programs.
+bool is_judged_alike(vehicle::Vehicle earlier, vehicle::Vehicle next);
 
 // Changes nothing. Throws vehicle::InputError or disk::VersionError.
 Admission admit(const Job& job, const RunOptions& options);

@@ -54,6 +54,7 @@ struct RunOptions {
   Nodes nodes = Nodes::shared_memory;
   bool resume = false;
   bool realtime = false;
+  Nanos keep = kNever;                       // of bus time, in the record
   bool pin = true;                           // keep the vehicle's processes on one core
   std::string listen;                        // HOST:PORT, for TCP peers
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand

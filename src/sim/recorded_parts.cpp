@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "record/chunk_file.hpp"
 #include "record/run_json.hpp"
 #include "sim/journal.hpp"
 #include "sim/replay.hpp"
@@ -21,22 +20,11 @@ struct PartChunks {
 
 std::vector<PartChunks> chunks_by_part(const std::filesystem::path& folder) {
   std::vector<PartChunks> parts;
-  const std::uintmax_t whole = record::Reader(folder).extent().bytes;
-  record::ChunkReader chunks(folder / record::kRecordFile);
-  const auto text = [&] {
-    const ByteSpan bytes = chunks.columns()[0];
-    return std::string(bytes.begin(), bytes.end());
-  };
-  for (auto header = chunks.next(); header && chunks.offset() <= whole; header = chunks.next()) {
-    if (header->kind == record::ChunkKind::info) {
-      record::RunInfo info = record::parse_run_info(text());
-      const Nanos from = parts.empty() ? Nanos{0} : parts.back().to;
-      if (parts.empty() || parts.back().end || parts.back().info.lineage != info.lineage)
-        parts.push_back({{}, {}, from, from});
-      parts.back().info = std::move(info);
-    }
-    if (header->kind == record::ChunkKind::end) parts.back().end = record::parse_run_end(text());
-    parts.back().to = std::max(parts.back().to, header->to);
+  const record::Reader reader(folder);
+  static_cast<void>(reader.extent());  // refuses a damaged record
+  for (const record::Start& start : reader.outline().starts) {
+    parts.push_back({record::parse_run_info(start.info), {}, start.from, start.to});
+    if (!start.end.empty()) parts.back().end = record::parse_run_end(start.end);
   }
   return parts;
 }

@@ -94,31 +94,23 @@ bool served_last_part(const fs::path& disk, const DiskMark& mark) {
 }
 
 // Nothing if the record is missing or damaged, since the disks can be read without it.
-template <class Observer>
-std::optional<Observer> from_record(const fs::path& run) {
+std::optional<KnownEras> eras_in_record(const fs::path& run) {
   try {
-    Observer observer;
-    record::Reader(run).replay(observer, {.attempts = false});
-    return observer;
+    KnownEras eras;
+    const record::Reader reader(run);
+    reader.replay(eras, {.attempts = false, .from = reader.checkpoint_before(kNever)});
+    return eras;
   } catch (const vehicle::InputError&) {
     return std::nullopt;
   }
 }
 
-class LastDelivery final : public record::Observer {
- public:
-  void on_part(const record::Part& part) override { words_until_.emplace(part.to, part.words); }
-  void on_delivery(const record::Delivery& delivery) override { at_ = delivery.at; }
-  // Of its part's lineage.
-  [[nodiscard]] std::size_t words() const {
-    const auto part = words_until_.lower_bound(at_);
-    return part == words_until_.end() ? SIZE_MAX : std::max<std::size_t>(part->second, 1);
-  }
-
- private:
-  std::map<Nanos, std::size_t> words_until_;
-  Nanos at_ = kLongAgo;
-};
+// The length of the lineage of the part that was running then.
+std::size_t words_at(const fs::path& run, Nanos at) {
+  const record::Reader reader(run);
+  const auto part = std::ranges::lower_bound(reader.parts(), at, {}, &record::Part::to);
+  return part == reader.parts().end() ? SIZE_MAX : std::max<std::size_t>(part->words, 1);
+}
 
 // Less its last parts, if they added nothing to the log. A bus that ran without its computers has not seen
 // their disks, and so must not disown them.
@@ -133,8 +125,8 @@ record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
       words = std::max(words, lineage_of(disk).size());
   }
   if (words >= lineage.size()) return lineage;
-  if (const auto last = from_record<LastDelivery>(run))
-    lineage.resize(std::min(lineage.size(), std::max(words, last->words())));
+  if (const auto eras = eras_in_record(run))
+    lineage.resize(std::min(lineage.size(), std::max(words, words_at(run, eras->last_delivery()))));
   return lineage;
 }
 
@@ -262,7 +254,7 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
   for (const fs::path& disk : disks_in_use(run)) {
     const Kinship kinship = kinship_of(disk, longest);
     if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
-    if (kinship == Kinship::unmarked && by_record && !eras) eras = from_record<KnownEras>(run);
+    if (kinship == Kinship::unmarked && by_record && !eras) eras = eras_in_record(run);
     if (kinship == Kinship::foreign && lineage_of(disk) == kMixed) {
       fmt::print(stderr, "kestrel: this disk counts as blank: {} {}\n", disk.string(), kIsMixed);
     } else if (kinship == Kinship::foreign ||
@@ -273,6 +265,10 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
     }
   }
   return media;
+}
+
+record::Position log_start(const fs::path& run, const vehicle::Vehicle& vehicle) {
+  return vehicle.hardware.disk_retention ? verify::disk_log(run).retained_from : 0;
 }
 
 verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info, NodeSet ungathered) {

@@ -47,7 +47,9 @@ std::vector<std::filesystem::path> disks_in_use(const std::filesystem::path& run
 // `by_record`.
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
                                                      const record::Lineage& lineage, bool by_record = true);
-// The log on those. It has nothing to scan while the disks of other machines have yet to be gathered.
+// Where a retention limit has cut the log so far.
+record::Position log_start(const std::filesystem::path& run, const vehicle::Vehicle& vehicle);
+// The log on its own disks. It has nothing to scan while the disks of other machines have yet to be gathered.
 verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info,
                                   NodeSet ungathered = 0);
 

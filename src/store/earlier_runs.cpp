@@ -6,7 +6,7 @@
 #include <map>
 
 #include "link/disk_lock.hpp"
-#include "record/chunk_file.hpp"
+#include "record/outline.hpp"
 #include "store/disk_marks.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
@@ -20,8 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kShelves = "earlier";
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
-constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr", kJournalFile, "disks",
-                               kSpareDisks,    "logs",        "id",        "token",      link::kLivesFile};
+constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr",     record::kVolumeFolder,
+                               kJournalFile,   "disks",       kSpareDisks,     "logs",
+                               "id",           "token",       link::kLivesFile};
 
 std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::path& folder) {
   std::map<std::uint64_t, fs::path, std::greater<>> shelves;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/core/plan.hpp"
+#include "record/state.hpp"
 #include "vehicle/input_error.hpp"
 #include "verify/disk_log.hpp"
 
@@ -67,7 +68,29 @@ void KnownEras::on_part(const record::Part& part) {
   killed_at_[part.words] = unfinished_ ? part.to : kLongAgo;
 }
 
+void KnownEras::on_checkpoint(const record::Checkpoint& checkpoint) {
+  record::load_state(checkpoint.eras, *this);
+}
+
+void KnownEras::fill(record::Checkpoint& checkpoint) const { checkpoint.eras = record::save_state(*this); }
+
+void KnownEras::on_event(const record::Event& event) {
+  if (event.kind != record::EventKind::accept) return;
+  if (std::exchange(new_part_, false)) part_accept_ = event.position;
+  safe_accept_ = std::max(safe_accept_.value_or(0), event.position);
+}
+
+// The first era's samples stay, since nothing else tells one run's first era from another's.
+void KnownEras::on_holding(const record::Holding& holding) {
+  if (holding.kind != record::Holding::Kind::dropped) return;
+  const auto kept = samples_.lower_bound(era_at(holding.end));
+  if (kept != samples_.begin()) samples_.erase(std::next(samples_.begin()), kept);
+}
+
 void KnownEras::on_fault(const record::Fault& fault) {
+  new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
+  if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt)
+    safe_accept_.reset();
   if (fault.kind == record::FaultKind::power_cycle && open_ends_.contains(fault.at)) cut_in_.insert(latest_);
 }
 

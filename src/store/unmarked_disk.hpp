@@ -17,6 +17,8 @@ struct Stretch {
   // Its first message, since every run's first era lies at the same positions.
   record::Position sample_at = 0;
   std::uint64_t sample = 0;
+
+  KESTREL_SAVED(first, last, has_messages, sample_at, sample);
 };
 
 std::vector<Stretch> stretches_on(const std::filesystem::path& disk);
@@ -36,8 +38,18 @@ Reach reach_of(const std::filesystem::path& disk);
 class KnownEras final : public record::Observer {
  public:
   void on_part(const record::Part& part) override;
+  void on_checkpoint(const record::Checkpoint& checkpoint) override;
+  void on_event(const record::Event& event) override;
+  void on_holding(const record::Holding& holding) override;
   void on_fault(const record::Fault& fault) override;
   void on_delivery(const record::Delivery& delivery) override;
+  void fill(record::Checkpoint& checkpoint) const;
+
+  // The first that was accepted in the last part that accepted anything.
+  [[nodiscard]] std::optional<record::Position> first_accept_of_part() const { return part_accept_; }
+  // The last that was accepted, unless a disk has been harmed since.
+  [[nodiscard]] std::optional<record::Position> last_safe_accept() const { return safe_accept_; }
+  [[nodiscard]] Nanos last_delivery() const { return last_delivery_; }
   // Once the whole record has been read.
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
   // False if the record has other bytes in its first message.
@@ -53,6 +65,10 @@ class KnownEras final : public record::Observer {
   // would take its limit over, and drop the whole log.
   [[nodiscard]] bool is_all_dropped(record::Position retained_from, const vehicle::Vehicle& vehicle) const;
 
+  // A reader tells of all the parts, wherever it begins.
+  KESTREL_SAVED_EXCEPT((learnt_, open_ends_, killed_at_, unfinished_), delivered_, samples_, latest_, cut_in_,
+                       last_delivery_, part_accept_, safe_accept_, new_part_);
+
  private:
   [[nodiscard]] bool lost_tail_after(std::uint32_t era) const;
 
@@ -65,6 +81,9 @@ class KnownEras final : public record::Observer {
   std::map<std::size_t, Nanos> killed_at_;  // by the length of the part's lineage
   Nanos last_delivery_ = kLongAgo;
   bool unfinished_ = false;  // the last part
+  std::optional<record::Position> part_accept_;
+  std::optional<record::Position> safe_accept_;
+  bool new_part_ = true;
 };
 
 // Its calls throw vehicle::InputError if the disk is not of the record's log.
@@ -88,15 +107,19 @@ class UnmarkedDisk {
 };
 
 // Holds some against a record as it is replayed. Its calls throw likewise.
-class UnmarkedDisks : public record::Observer {
+class UnmarkedDisks final : public record::Observer {
  public:
   void add(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle) {
     disks_.emplace_back(disk, vehicle);
   }
   void on_part(const record::Part& part) override { eras.on_part(part); }
+  void on_checkpoint(const record::Checkpoint& checkpoint) override { eras.on_checkpoint(checkpoint); }
+  void on_event(const record::Event& event) override { eras.on_event(event); }
+  void on_holding(const record::Holding& holding) override { eras.on_holding(holding); }
   void on_fault(const record::Fault& fault) override { eras.on_fault(fault); }
   void on_delivery(const record::Delivery& delivery) override;
   void finish();
+  [[nodiscard]] bool empty() const { return disks_.empty(); }
 
   KnownEras eras;
 

@@ -11,7 +11,7 @@ namespace {
 
 void write_log(const record::Reader& run, const Window& window, std::uint8_t highest_code, std::FILE* out) {
   const Nanos bit_time = run.info().vehicle.bit_time();
-  const Cuts cuts(run);
+  const Cuts cuts(run, window.from, window.to);
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
     const std::string_view interface =
         (cuts.hide(attempt) ? kCutInterfaceNames : kInterfaceNames).at(attempt.bus);

@@ -23,6 +23,14 @@ class Follower final : public record::Observer {
     look(fault.at);
   }
 
+  void on_checkpoint(const record::Checkpoint& checkpoint) override {
+    on_fault({.at = checkpoint.at, .kind = record::FaultKind::resume});  // which ends all that came before
+    for (record::Fault fault : checkpoint.faults) {
+      fault.at = checkpoint.at;
+      on_fault(fault);
+    }
+  }
+
   void advance(Nanos to) {
     while (next_change_ < to) look(next_change_);
   }
@@ -42,9 +50,10 @@ class Follower final : public record::Observer {
 
 }  // namespace
 
-Cuts::Cuts(const record::Reader& run) : behind_{{kLongAgo, 0}}, bit_time_(run.info().vehicle.bit_time()) {
+Cuts::Cuts(const record::Reader& run, Nanos from, Nanos to)
+    : behind_{{kLongAgo, 0}}, bit_time_(run.info().vehicle.bit_time()) {
   Follower follower(run.info().vehicle, behind_);
-  run.replay(follower, {.attempts = false});
+  run.replay(follower, {.attempts = false, .from = run.checkpoint_before(from), .to = to});
   follower.advance(kNever);
 }
 

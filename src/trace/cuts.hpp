@@ -11,7 +11,8 @@ namespace kestrel::trace {
 // The adapter stays with the majority of the computers.
 class Cuts {
  public:
-  explicit Cuts(const record::Reader& run);
+  // Of the attempts between those times.
+  Cuts(const record::Reader& run, Nanos from, Nanos to);
 
   [[nodiscard]] bool hide(const record::Attempt& attempt) const;
 

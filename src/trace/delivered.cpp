@@ -27,7 +27,10 @@ using VisitDelivery = std::function<void(const record::Delivery&, const record::
 // Far from the identifiers that people choose, so that their DBC file does not claim these.
 constexpr std::uint32_t kFirstSpareId = 0x1F000000;
 
-void for_each_delivery(const record::Reader& run, const VisitDelivery& visit) {
+// One node may deliver a position this long after another, so that much is read on each side of a window.
+constexpr Nanos kAroundWindow = std::chrono::seconds(10);
+
+void for_each_delivery(const record::Reader& run, const Window& window, const VisitDelivery& visit) {
   struct Adapter final : record::Observer {
     explicit Adapter(const VisitDelivery& to) : target(to) {}
     void on_body(ByteSpan body) override { bodies.add(body); }
@@ -36,7 +39,8 @@ void for_each_delivery(const record::Reader& run, const VisitDelivery& visit) {
     const VisitDelivery& target;
     record::Bodies bodies;
   } adapter(visit);
-  run.replay(adapter, {.attempts = false});
+  run.replay(adapter,
+             {.attempts = false, .from = window.from - kAroundWindow, .to = window.to + kAroundWindow});
 }
 
 Message message_of(const record::HistoryEntry& entry, const record::Bodies& bodies) {
@@ -46,15 +50,15 @@ Message message_of(const record::HistoryEntry& entry, const record::Bodies& bodi
 
 // A joiner can deliver its first view before anyone has delivered the position below, and positions jump when
 // the group restarts. A first pass tells the two apart.
-void play_agreed_order(const record::Reader& run, const Visit& visit) {
+void play_agreed_order(const record::Reader& run, const Window& window, const Visit& visit) {
   disk::RangeSet positions;
-  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& /*bodies*/) {
+  for_each_delivery(run, window, [&](const record::Delivery& delivery, const record::Bodies& /*bodies*/) {
     positions.add({delivery.first, delivery.first + delivery.entries.size()});
   });
 
   std::map<record::Position, Message> early;
   auto due = positions.from(0);
-  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
+  for_each_delivery(run, window, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
     for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
       if (due && position >= due->first) early.emplace(position, message_of(entry, bodies));
       ++position;
@@ -66,8 +70,8 @@ void play_agreed_order(const record::Reader& run, const Visit& visit) {
   });
 }
 
-void play_node(const record::Reader& run, NodeId node, const Visit& visit) {
-  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
+void play_node(const record::Reader& run, const Window& window, NodeId node, const Visit& visit) {
+  for_each_delivery(run, window, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
     if (!contains(delivery.nodes, node)) return;
     for (const record::HistoryEntry& entry : delivery.entries) visit(delivery.at, message_of(entry, bodies));
   });
@@ -115,9 +119,9 @@ std::size_t write_delivered(const record::Reader& run, const Window& window, std
                format_message(ids.at(message.stream), message.data));
   };
   if (node) {
-    play_node(run, *node, write);
+    play_node(run, window, *node, write);
   } else {
-    play_agreed_order(run, write);
+    play_agreed_order(run, window, write);
   }
   return too_long;
 }

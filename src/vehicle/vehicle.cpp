@@ -10,6 +10,14 @@ NodeSet Vehicle::all_nodes() const {
   return nodes.size() >= kMaxNodes ? ~NodeSet{0} : only(static_cast<NodeId>(nodes.size())) - 1;
 }
 
+std::optional<std::uint64_t> Vehicle::retention_grain() const {
+  constexpr std::int64_t kFinest = 128;
+  constexpr int kBitTimesForEachPosition = 1 << 17;
+  if (!hardware.disk_retention) return std::nullopt;
+  return std::bit_floor<std::uint64_t>(
+      std::max(kFinest, *hardware.disk_retention / bit_time() / kBitTimesForEachPosition));
+}
+
 Nanos Vehicle::urgent_deadline() const {
   for (int index = 0; const MessageClass& each : classes) {
     bool retired = false;

@@ -20,16 +20,26 @@ class AgreedOrder final : public Deliveries {
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
   void on_fault(const record::Fault& fault) override { limits_.on_fault(fault); }
+  void on_holding(const record::Holding& holding) override { durability_.on_holding(holding); }
+  void carry_over(const vehicle::Vehicle& earlier) override { timeliness_.chains().carry_over(earlier); }
+  [[nodiscard]] const BlockDigests& accepted() const { return durability_.accepted(); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
   void end_part(bool finished) override;
   void finish(const RecoveredLog& log) override;
+
+  KESTREL_SAVED_EXCEPT((context_, submits_, membership_), slots_, timeliness_, matching_, unknowns_,
+                       durability_, limits_, used_, used_at_, settled_, settled_at_, view_end_, holes_,
+                       went_back_to_, free_holes_, oldest_open_, joined_, next_, last_view_with_,
+                       early_accepts_, highest_accept_);
 
  private:
   struct EarlyAccept {
     record::Event event;
     record::HistoryEntry content;
     Nanos submitted{};
+
+    KESTREL_SAVED(event, content, submitted);
   };
 
   void advance_nodes(const record::Delivery& delivery);

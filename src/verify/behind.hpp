@@ -26,6 +26,9 @@ class Behind {
   [[nodiscard]] bool watching() const { return ((deaf_ | paused_) & ~nodes_) != 0; }
   [[nodiscard]] bool excuses_restart(NodeSet failed) const;
 
+  KESTREL_SAVED_EXCEPT((computers_, rx_queue_, soonest_overflow_), wire_known_, nodes_, deaf_, paused_,
+                       crashed_, of_);
+
  private:
   struct Computer {
     Nanos fell_at{};
@@ -37,6 +40,8 @@ class Behind {
     int queued = 0;
     Nanos faulty_since = kNever;
     Nanos failed_at = kLongAgo;  // its last crash, or the start of its last fault of over 3 ms
+
+    KESTREL_SAVED(fell_at, missed_at, expires, deaf_until, hears, paused_at, queued, faulty_since, failed_at);
   };
 
   void fall(NodeId node, Nanos at);

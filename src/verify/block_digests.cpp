@@ -9,21 +9,30 @@ namespace {
 
 using record::Position;
 
-constexpr Position kBlock = Shelf::kPageWords;
-constexpr std::size_t kBlocksInMemory = 32;
+constexpr std::size_t kNewestBlocks = 32;
+constexpr Position kNarrowestSpan = 4096;
+constexpr std::size_t kMostSpans = 512;
 
 std::uint64_t hash_of(Position position, const record::HistoryEntry& entry) {
-  return vehicle::Random(entry.members(), std::uint64_t{entry.stream} << 8 | entry.size, position).next();
+  vehicle::Random random(entry.members(), std::uint64_t{entry.stream} << 8 | entry.size, position);
+  return std::max<std::uint64_t>(random.next(), 1);
+}
+
+// The least number whose product with `divisor` is `product` in 64 bits, if there is one.
+std::optional<std::uint64_t> quotient(std::uint64_t product, std::uint64_t divisor) {
+  std::uint64_t result = 0;
+  for (std::uint64_t bit = 1; divisor != 0; divisor <<= 1, bit <<= 1) {
+    if ((product >> std::countr_zero(divisor) & 1) == 0) continue;
+    product -= divisor;
+    result |= bit;
+  }
+  return product == 0 ? std::optional(result) : std::nullopt;
 }
 
 }  // namespace
 
-void BlockDigests::Digest::add(Position position, std::uint64_t hash, int sign) {
-  hash *= static_cast<std::uint64_t>(sign);
-  plain += hash;
-  weighted += hash * (position % kBlock);
-  count += sign;
-}
+BlockDigests::BlockDigests(std::optional<Position> grain, Position log_from)
+    : widens_(!grain), span_(grain.value_or(kNarrowestSpan)), log_from_(log_from) {}
 
 bool BlockDigests::insert(Runs& runs, Position position) {
   if (!runs.empty() && runs.rbegin()->second == position) {
@@ -42,57 +51,73 @@ bool BlockDigests::insert(Runs& runs, Position position) {
   return true;
 }
 
-BlockDigests::Digest& BlockDigests::digest_of(Position position) {
-  const Position block = position / kBlock;
-  const bool is_last = !digests_.empty() && digests_.rbegin()->first == block;
-  const auto [found, fresh] =
-      is_last ? std::pair(std::prev(digests_.end()), false) : digests_.try_emplace(block);
-  Digest& digest = found->second;
-  if (!fresh && !digest.shelved) return digest;
-  make_room_for(block);
-  if (fresh) return digest = {.hashes = {0}, .first = position};
-  digest.hashes = std::exchange(digest.shelved, nullptr)->read();
-  return digest;
-}
-
-void BlockDigests::make_room_for(Position block) {
-  in_memory_.push_back(block);
-  if (in_memory_.size() <= kBlocksInMemory) return;
-  Digest& oldest = digests_.at(in_memory_.front());
-  in_memory_.pop_front();
-  if (!oldest.folded()) oldest.shelved = shelf_.put(oldest.hashes);
+Position BlockDigests::span_of(Position position) const {
+  const Position start = position & ~(span_ - 1);
+  return log_from_ <= position ? std::max(start, log_from_) : start;
 }
 
 bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
   if (!insert(held_, position)) return false;
-  Digest& digest = digest_of(position);
-  const std::uint64_t hash = hash_of(position, entry);
-  digest.add(position, hash, 1);
-  if (digest.hashes.empty()) return true;
-  if (position < digest.first)
-    digest.hashes.insert(digest.hashes.begin(), std::exchange(digest.first, position) - position, 0);
-  if (position - digest.first >= digest.hashes.size()) digest.hashes.resize(position - digest.first + 1);
-  digest.hashes[position - digest.first] = hash;
+  const bool in_last = !blocks_.empty() && blocks_.rbegin()->first == position / kBlock;
+  Block& block = in_last ? blocks_.rbegin()->second : blocks_[position / kBlock];
+  block.hashes[position % kBlock] = hash_of(position, entry);
   return true;
 }
 
-void BlockDigests::fold_before(Position position, Position spared) {
-  for (Position block = (position - std::min(position, spared)) / kBlock; block-- > 0;) {
-    const auto found = digests_.find(block);
-    if (found == digests_.end() || found->second.folded()) return;
-    found->second.shelved.reset();
-    found->second.hashes = std::vector<std::uint64_t>{};
+void BlockDigests::fold_before(Position position) {
+  if (!due_.empty() && due_.back() + 1 == position / kBlock) return;
+  for (Position number = position / kBlock; number-- > 0;) {
+    const auto block = blocks_.find(number);
+    if (block == blocks_.end() || std::exchange(block->second.due, true)) break;
+    due_.push_back(number);
+  }
+  for (; due_.size() > kNewestBlocks; due_.pop_front()) fold(due_.front());
+  while (widens_ && sums_.size() > kMostSpans) widen();
+}
+
+void BlockDigests::fold(Position number) {
+  const auto block = blocks_.extract(number);
+  if (!block) return;
+  auto sum = sums_.end();
+  for (Position next = number * kBlock; const std::uint64_t hash : block.mapped().hashes) {
+    const Position position = next++;
+    if (hash == 0) continue;
+    if (sum == sums_.end() || sum->first != span_of(position))
+      sum = sums_.try_emplace(span_of(position)).first;
+    sum->second.plain += hash;
+    sum->second.weighted += hash * position;
+    ++sum->second.count;
   }
 }
 
+void BlockDigests::widen() {
+  span_ *= 2;
+  for (const auto& [start, part] : std::exchange(sums_, {})) {
+    Sum& sum = sums_[span_of(start)];
+    sum = {sum.plain + part.plain, sum.weighted + part.weighted, sum.count + part.count};
+  }
+}
+
+void BlockDigests::forget_before(Position position) {
+  const Position start = span_of(position);
+  sums_.erase(sums_.begin(), sums_.lower_bound(start));
+  blocks_.erase(blocks_.begin(), blocks_.lower_bound(start / kBlock));
+  if (holds(start)) held_.emplace(start, std::prev(held_.upper_bound(start))->second);
+  held_.erase(held_.begin(), held_.lower_bound(start));
+}
+
 void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
-  const auto next = held_.upper_bound(position);
-  if (next == held_.begin() || position >= std::prev(next)->second) return;
-  if (!insert(found_, position)) return;
-  Digest& digest = digest_of(position);
+  if (!holds(position) || !insert(found_, position)) return;
   const std::uint64_t hash = hash_of(position, entry);
-  if (digest.hashes.empty()) return digest.add(position, hash, -1);
-  if (digest.hashes[position - digest.first] != hash && changed_.count++ == 0) changed_.first = position;
+  const auto block = blocks_.find(position / kBlock);
+  if (block != blocks_.end() && block->second.hashes[position % kBlock] != 0) {
+    if (block->second.hashes[position % kBlock] != hash && changed_.count++ == 0) changed_.first = position;
+    return;
+  }
+  Sum& sum = sums_.at(span_of(position));
+  sum.plain -= hash;
+  sum.weighted -= hash * position;
+  ++sum.found;
 }
 
 BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
@@ -117,15 +142,20 @@ BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
 
 BlockDigests::Discrepancy BlockDigests::changed() const {
   Discrepancy result = changed_;
-  for (const auto& [block, digest] : digests_) {
-    if (!digest.folded() || digest.count != 0 || digest.plain == 0) continue;
-    if (result.count++ != 0 && result.first < block * kBlock) continue;
-    Position offset = 0;
-    while (offset < kBlock && digest.plain * offset != digest.weighted) ++offset;
-    result.exact = offset < kBlock;
-    result.first = block * kBlock + offset % kBlock;
+  for (const auto& [start, sum] : sums_) {
+    if (sum.found != sum.count || sum.plain == 0) continue;
+    const std::optional<Position> offset = quotient(sum.weighted - sum.plain * start, sum.plain);
+    const bool exact = offset && *offset < span_ && holds(start + *offset);
+    const Position first = exact ? start + *offset : start;
+    if (result.count++ == 0 || first < result.first) result = {result.count, first, exact};
   }
   return result;
+}
+
+std::uint64_t BlockDigests::uncompared() const {
+  std::uint64_t entries = 0;
+  for (const auto& [start, sum] : sums_) entries += sum.found != sum.count ? sum.found : 0;
+  return entries;
 }
 
 }  // namespace kestrel::verify

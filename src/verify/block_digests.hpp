@@ -1,13 +1,13 @@
-// Remembers what many positions hold, to compare with the disks later. A block of them that the disks must
-// hold whole, or not at all, is folded into one digest. Of the other blocks, only the last few are in memory.
+// Remembers what any number of positions hold, to compare with the disks later. The newest have a hash each.
+// The others are folded into sums, each over a span of positions that the disks must hold whole or not at
+// all.
 #pragma once
 
 #include <deque>
 #include <map>
-#include <vector>
+#include <optional>
 
 #include "record/events.hpp"
-#include "verify/shelf.hpp"
 
 namespace kestrel::verify {
 
@@ -16,14 +16,19 @@ class BlockDigests {
   struct Discrepancy {
     std::uint64_t count = 0;
     record::Position first = 0;
-    bool exact = true;  // otherwise `first` is only the start of the block
+    bool exact = true;  // otherwise `first` is only the start of a span
   };
+
+  // Under a retention limit the log begins at `log_from` or at a multiple of `grain`. Without one the spans
+  // widen as the log grows, so that there are never many.
+  explicit BlockDigests(std::optional<record::Position> grain = {}, record::Position log_from = 0);
 
   // False if the position is there already.
   bool add(record::Position position, const record::HistoryEntry& entry);
-  // Folds the blocks that lead up to this position without a break, but for the last `spared` positions.
-  void fold_before(record::Position position, record::Position spared);
-
+  // The disks must hold all that leads up to this position without a break, so that may be folded.
+  void fold_before(record::Position position);
+  // The disks have rightly dropped these.
+  void forget_before(record::Position position);
   [[nodiscard]] bool holds(record::Position position) const {
     const auto next = held_.upper_bound(position);
     return next != held_.begin() && position < std::prev(next)->second;
@@ -31,37 +36,47 @@ class BlockDigests {
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
   void compare(record::Position position, const record::HistoryEntry& entry);
   [[nodiscard]] Discrepancy missing(record::Position from) const;
-  // A folded block can tell only if the log holds it completely.
   [[nodiscard]] Discrepancy changed() const;
+  // Entries of the log of which changed() can say nothing, since the log has only a part of their span.
+  [[nodiscard]] std::uint64_t uncompared() const;
+
+  KESTREL_SAVED_EXCEPT((widens_, found_, changed_), span_, log_from_, held_, blocks_, due_, sums_);
 
  private:
   using Runs = std::map<record::Position, record::Position>;  // first to one past the last
+  static constexpr record::Position kBlock = 128;
+
+  struct Block {
+    std::array<std::uint64_t, kBlock> hashes{};  // 0 for a position that is not here
+    bool due = false;                            // to be folded
+
+    KESTREL_SAVED(hashes, due);
+  };
 
   // The weighted sum, divided by the plain one, locates a single changed entry.
-  struct Digest {
+  struct Sum {
     std::uint64_t plain = 0;
     std::uint64_t weighted = 0;
-    int count = 0;
-    // Until it is folded. Each era leaves such a block for good, so it has room only for the positions in
-    // use.
-    std::vector<std::uint64_t> hashes;
-    record::Position first = 0;                    // of those
-    std::shared_ptr<const Shelf::Page> shelved{};  // in their place
+    std::uint64_t count = 0;
+    std::uint64_t found = 0;
 
-    [[nodiscard]] bool folded() const { return hashes.empty() && !shelved; }
-    void add(record::Position position, std::uint64_t hash, int sign);
+    KESTREL_SAVED_EXCEPT((found), plain, weighted, count);
   };
 
   static bool insert(Runs& runs, record::Position position);
-  Digest& digest_of(record::Position position);
-  void make_room_for(record::Position block);
+  [[nodiscard]] record::Position span_of(record::Position position) const;
+  void fold(record::Position number);
+  void widen();
 
+  bool widens_;
+  record::Position span_;  // a power of two
+  record::Position log_from_;
   Runs held_;
-  Runs found_;  // of those, the ones in the log
-  std::map<record::Position, Digest> digests_;
-  Shelf shelf_;
-  std::deque<record::Position> in_memory_;  // blocks, in the order that they came there
-  Discrepancy changed_;                     // in blocks that are not folded
+  Runs found_;                                // of those, the ones in the log
+  std::map<record::Position, Block> blocks_;  // by number
+  std::deque<record::Position> due_;          // in the order that they became so
+  std::map<record::Position, Sum> sums_;      // by the start of the span
+  Discrepancy changed_;                       // in the blocks
 };
 
 }  // namespace kestrel::verify

@@ -31,12 +31,18 @@ class BusWindow {
   // The first time after `now` at which one of those may change by itself.
   [[nodiscard]] Nanos next_change(Nanos now) const;
 
+  KESTREL_SAVED_EXCEPT((bound_, longest_attempt_, burst_silence_), joined_since_, all_, outside_bursts_,
+                       burst_left_, burst_total_, burst_until_, last_in_burst_, last_aimed_, aimed_until_,
+                       failures_, transmit_errors_, counting_, faulty_);
+
  private:
   // The last k+1 omissions, which are all that can matter.
   struct Omissions {
     std::deque<Nanos> times;
     Nanos clear_from = kLongAgo;  // when the window again holds at most k
     void add(Nanos at, const vehicle::Bound& bound);
+
+    KESTREL_SAVED(times, clear_from);
   };
 
   vehicle::Bound bound_;

@@ -12,6 +12,20 @@ Chains::Chains(CheckContext& context) : context_(context), steps_of_(context.veh
   }
 }
 
+void Chains::carry_over(const vehicle::Vehicle& earlier) {
+  const std::vector<Step> loaded = std::move(steps_);
+  const std::vector<ChainLatency> figures = std::exchange(context_->verdict.chains, {});
+  steps_ = Chains(*context_).steps_;
+  for (Step& step : steps_) {
+    const auto same = std::ranges::find_if(loaded, [&](const Step& old) {
+      return old.index == step.index && earlier.chains.at(old.chain) == context_->vehicle.chains[step.chain];
+    });
+    if (same == loaded.end()) continue;
+    step = {step.chain, step.index, same->passed_on, same->waiting};
+    context_->verdict.chains[step.chain] = figures.at(same->chain);
+  }
+}
+
 void Chains::note_delivery(Nanos at, NodeSet nodes, record::Position position, StreamId stream) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   for (const std::size_t id : steps_of_[stream]) {

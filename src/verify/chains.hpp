@@ -20,6 +20,10 @@ class Chains {
   }
   // In the order of positions. `judged`: the message was held to its deadline.
   void settle(record::Position position, const Slot& slot, bool judged);
+  // What was loaded is of that vehicle's chains. One that is new is timed from here on.
+  void carry_over(const vehicle::Vehicle& earlier);
+
+  KESTREL_SAVED_EXCEPT((context_, steps_of_), steps_);
 
  private:
   // What set a chain off, on its way along it.
@@ -27,6 +31,8 @@ class Chains {
     TimedMessage first;
     Nanos arrived{};  // at the sender of the next stream
     bool judged = true;
+
+    KESTREL_SAVED(first, arrived, judged);
   };
   // One stream's place in one chain.
   struct Step {
@@ -34,6 +40,8 @@ class Chains {
     std::size_t index = 0;
     std::map<record::Position, Nanos> passed_on{};  // when the next sender got this stream's messages
     std::deque<Cause> waiting{};                    // for this stream's answer
+
+    KESTREL_SAVED(chain, index, passed_on, waiting);
   };
 
   void note_delivery(Nanos at, NodeSet nodes, record::Position position, StreamId stream);

@@ -19,8 +19,12 @@ std::string millis(Nanos time) {
   return fmt::format("{:.3f} ms", std::chrono::duration<double, std::milli>(time).count());
 }
 
-CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
-    : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
+CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use, record::Position log_start)
+    : vehicle(std::move(described)),
+      situation(vehicle, buses_in_use),
+      rates(vehicle),
+      log_from(log_start),
+      format_(vehicle) {
   lives.fill(1);
   for (const Promise promise : {Promise::timeliness, Promise::membership, Promise::recovery})
     verdict[promise].waived = !vehicle.hardware.promises_times();

@@ -18,12 +18,14 @@ std::string millis(Nanos time);
 constexpr NodeId lowest(NodeSet nodes) { return static_cast<NodeId>(std::countr_zero(nodes)); }
 
 struct CheckContext {
-  CheckContext(vehicle::Vehicle described, BusSet buses_in_use);
+  CheckContext(vehicle::Vehicle described, BusSet buses_in_use, record::Position log_start);
 
   // `describe` gives the sentence and the history line. It is called only for the earliest few breaches.
   struct Description {
     std::string what;
     std::string event{};
+
+    KESTREL_SAVED(what, event);
   };
   template <class Describe>
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
@@ -34,6 +36,7 @@ struct CheckContext {
       return;
     }
     ++finding.breaches;
+    if (finding.claimed) verdict.breach_times.add(at);
     if (is_shown(finding, check, at)) keep(finding, check, at, describe());
   }
 
@@ -69,11 +72,15 @@ struct CheckContext {
   std::array<std::uint32_t, kMaxNodes> lives{};
   std::vector<std::pair<StreamId, std::uint64_t>> watched;
   Verdict verdict;
+  record::Position log_from;  // see Checker
   // Until then, the record is of a release that had a controller on each bus, and other rules for who is
   // correct.
   Nanos two_channels_until = kLongAgo;
   std::map<std::chrono::microseconds, record::Part> parts;  // by their ends, as a history has those
   Nanos ran_until = kLongAgo;  // at the latest, in a part whose record is cut short
+
+  KESTREL_SAVED_EXCEPT((vehicle, watched, format_), situation, rates, scarcity, load, lives, verdict,
+                       log_from, two_channels_until, parts, ran_until);
 
  private:
   static constexpr std::size_t kShown = 5;

@@ -20,8 +20,8 @@ auto rank(const std::unique_ptr<Reading>& reading) {
 
 }  // namespace
 
-Checker::Checker(const record::RunInfo& info) {
-  readings_.push_back(std::make_unique<Reading>(info.vehicle, info.protocol));
+Checker::Checker(const record::RunInfo& info, record::Position log_from) {
+  readings_.push_back(std::make_unique<Reading>(info.vehicle, info.protocol, log_from));
   for_each_node(info.vehicle.all_nodes() & ~info.first_nodes, [&](NodeId node) {
     on_fault({.at = kLongAgo, .kind = vehicle::FaultKind::crash, .node = node});
   });
@@ -62,7 +62,10 @@ void Checker::keep_best(std::size_t count) {
   readings_.resize(count);
 }
 
-void Checker::on_part(const record::Part& part) { readings_.front()->on_part(part); }
+void Checker::on_part(const record::Part& part) {
+  readings_.front()->on_part(parts_.emplace_back(part));
+  ++parts_told_;
+}
 
 void Checker::on_life(Nanos at, NodeId node, std::uint32_t life) {
   advance(at);
@@ -98,6 +101,8 @@ void Checker::on_end(const record::RunEnd& end) {
 }
 
 const Verdict& Checker::so_far() const { return (*std::ranges::min_element(readings_, {}, rank))->verdict(); }
+
+const BlockDigests& Checker::accepted() const { return readings_.front()->accepted(); }
 
 Verdict Checker::finish(const RecoveredLog& log) {
   tell_of_scarcity({});

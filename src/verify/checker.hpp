@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "record/observer.hpp"
+#include "verify/block_digests.hpp"
 #include "verify/recovered_log.hpp"
 #include "verify/scarcity.hpp"
 #include "verify/verdict.hpp"
@@ -19,7 +20,9 @@ class Reading;
 // Where the buses are crosswise the product may keep either segment, so both readings of the run are judged.
 class Checker final : public record::Observer {
  public:
-  explicit Checker(const record::RunInfo& info);
+  // `log_from`: where the log on the disks begins so far. Up to 0.5.0, a retention limit could cut it
+  // anywhere.
+  explicit Checker(const record::RunInfo& info, record::Position log_from = 0);
   ~Checker() override;
 
   // Asks for Verdict::watched to have message `n` of this stream, of every life. Call before the first event.
@@ -27,6 +30,10 @@ class Checker final : public record::Observer {
   // For the record, until finish().
   void tell_of_scarcity(const Scarcity::Listener& listener);
 
+  // Saves all that it knows, which on_checkpoint takes in place of its own. Call between two lines.
+  void fill(record::Checkpoint& checkpoint) const;
+
+  void on_checkpoint(const record::Checkpoint& checkpoint) override;
   void on_part(const record::Part& part) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
@@ -39,8 +46,12 @@ class Checker final : public record::Observer {
 
   // For progress lines: the findings so far.
   [[nodiscard]] const Verdict& so_far() const;
+  // What has been accepted at each position. The protocol must keep a log.
+  [[nodiscard]] const BlockDigests& accepted() const;
   // Call once, after the last event.
   [[nodiscard]] Verdict finish(const RecoveredLog& log);
+
+  KESTREL_SAVED_EXCEPT((readings_, parts_), parts_told_, chosen_at_, progress_);
 
  private:
   void advance(Nanos to);
@@ -49,6 +60,8 @@ class Checker final : public record::Observer {
   void keep_best(std::size_t count);
 
   std::vector<std::unique_ptr<Reading>> readings_;
+  std::vector<record::Part> parts_;
+  std::size_t parts_told_ = 0;  // to the readings
   Nanos chosen_at_ = kLongAgo;
   Nanos progress_{};
 };

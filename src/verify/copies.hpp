@@ -19,6 +19,8 @@ struct Holders {
 
   [[nodiscard]] NodeSet real_or_ideal() const { return real | ideal; }
   auto operator<=>(const Holders&) const = default;
+
+  KESTREL_SAVED(accepted, real, synced, ideal, listed);
 };
 
 class Copies {
@@ -27,6 +29,8 @@ class Copies {
   struct Alike {
     std::set<Position> firsts;  // of its unbroken ranges
     std::uint64_t entries = 0;
+
+    KESTREL_SAVED(firsts, entries);
   };
 
   Copies();
@@ -55,6 +59,8 @@ class Copies {
     }
     for (const auto& [first, end] : changing) change(first, end, edit);
   }
+
+  KESTREL_SAVED(ranges_, by_holders_);
 
  private:
   using Ranges = std::map<Position, Holders>;

@@ -28,6 +28,8 @@ class Crosswise {
   // The last instant at which the buses were crosswise, or kNever while they are.
   [[nodiscard]] Nanos ended() const { return since_ ? kNever : ended_; }
 
+  KESTREL_SAVED_EXCEPT((settling_), since_, ended_, grace_until_, cuts_, kept_, must_choose_);
+
  private:
   [[nodiscard]] Nanos removable_until() const { return since_ ? *since_ + settling_ : grace_until_; }
 

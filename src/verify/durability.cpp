@@ -1,22 +1,26 @@
 #include "verify/durability.hpp"
 
 namespace kestrel::verify {
-namespace {
 
-// Disks drop whole segments, so their log begins up to a few of those before the span does.
-constexpr record::Position kPositionsPastTheSpan = record::Position{1} << 19;
+Durability::Durability(CheckContext& context)
+    : context_(context),
+      accepted_(context.vehicle.retention_grain(), context.log_from),
+      delivered_(accepted_),
+      young_(context.vehicle.hardware.disk_retention.value_or(Nanos{0})) {}
 
-}  // namespace
-
-// The disks may hold only part of the block in which an era ends, or their log begins.
-void Durability::fold_before(BlockDigests& digests, record::Position accepted) const {
-  digests.fold_before(std::min(accepted, young_.first_from(Nanos::min()).value_or(accepted)),
-                      context_->vehicle.hardware.disk_retention ? kPositionsPastTheSpan : 0);
+// A limit is on its disk only after the next sync, so the disks may be a limit or two behind. What they drop
+// too soon is remembered, and counts as lost.
+void Durability::on_holding(const record::Holding& holding) {
+  if (holding.kind != record::Holding::Kind::dropped) return;
+  drops_.push_back(std::min(holding.end, young_.first_from(Nanos::min()).value_or(0)));
+  if (std::ssize(drops_) <= 2L * std::popcount(context_->vehicle.computers())) return;
+  for (BlockDigests* digests : {&accepted_, &delivered_}) digests->forget_before(std::ranges::min(drops_));
+  drops_.pop_front();
 }
 
 void Durability::on_delivered(record::Position position, const record::HistoryEntry& entry) {
   delivered_.add(position, entry);
-  if (accepted_.holds(position)) fold_before(delivered_, position);
+  if (accepted_.holds(position)) delivered_.fold_before(position);
 }
 
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
@@ -25,7 +29,7 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
     young_.add(submitted, accept.position);
     young_.forget_before(accept.at - *retention);
   }
-  fold_before(accepted_, accept.position);
+  accepted_.fold_before(accept.position);
   if (accepted_.add(accept.position, content)) return;
   context_->breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
     return {"another message was already accepted at this position", context_->line(accept)};
@@ -81,6 +85,7 @@ void Durability::finish(const RecoveredLog& log) {
   }
   report(Promise::durability, "lost", accepted_.missing(promised_from),
          "the disks lack the message that was accepted");
+  if (accepted_.missing(promised_from).count == 0) context_->verdict.uncompared = accepted_.uncompared();
   report(Promise::durability, "hole", holes, "the disks lack what was delivered before an accepted message");
   report(Promise::durability, "changed", accepted_.changed(),
          "the disks hold something other than what was accepted");

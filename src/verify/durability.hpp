@@ -10,22 +10,26 @@ namespace kestrel::verify {
 
 class Durability {
  public:
-  explicit Durability(CheckContext& context) : context_(context) {}
+  explicit Durability(CheckContext& context);
 
   void on_delivered(record::Position position, const record::HistoryEntry& entry);
   void on_accept(const record::Event& accept, const record::HistoryEntry& content, Nanos submitted);
+  void on_holding(const record::Holding& holding);
+  [[nodiscard]] const BlockDigests& accepted() const { return accepted_; }
   void finish(const RecoveredLog& log);
+
+  KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, young_, drops_);
 
  private:
   // Where the log must begin at the latest.
   [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
-  void fold_before(BlockDigests& digests, record::Position accepted) const;
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
   Link<CheckContext> context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
   YoungAccepts young_;
+  std::deque<record::Position> drops_;  // the latest retention limits that disks have set
 };
 
 }  // namespace kestrel::verify

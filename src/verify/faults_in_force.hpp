@@ -35,6 +35,10 @@ struct Health {
   Nanos next_change = kNever;
   // Each node's segment, which is itself alone if it cannot use that bus.
   std::array<std::array<NodeSet, kMaxNodes>, kBusCount> segment_of{};
+
+  KESTREL_SAVED(correct, connected, failed, hindered, cut_off, disabled, crashed, leaving, babbling, paused,
+                misled, answering, passed_over, bad_disks, full_disks, surging, joining, broken, noisy,
+                babbled, only_dead_buses, next_change, segment_of);
 };
 
 constexpr bool majority(NodeSet nodes, NodeSet computers) {
@@ -50,12 +54,21 @@ class FaultsInForce {
 
   void add(const record::Fault& fault);
   void mark_running(NodeId node) { crashed_ &= ~only(node); }
+  // See Situation.
+  void carry_over(std::span<const int> classes, NodeSet added) {
+    for (record::Fault& fault : lasting_) fault.renumber_class(classes);
+    crashed_ |= added;
+  }
+  [[nodiscard]] const std::vector<record::Fault>& lasting() const { return lasting_; }
   // Drops the faults that have ended by `now`.
   Health health_at(Nanos now);
   Crosswise& crosswise() { return crosswise_; }
   [[nodiscard]] const Crosswise& crosswise() const { return crosswise_; }
   FreeRestarts& free_restarts() { return free_restarts_; }
   [[nodiscard]] const FreeRestarts& free_restarts() const { return free_restarts_; }
+
+  KESTREL_SAVED_EXCEPT((all_, retired_, computers_, buses_in_use_, cables_), crashed_, leaving_, wrong_plan_,
+                       lasting_, crosswise_, free_restarts_);
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet without) const;

@@ -35,6 +35,8 @@ class FreeRestarts {
   // That view was no restart after all.
   void refund(record::Position position);
 
+  KESTREL_SAVED(excuses_, garbled_at_);
+
  private:
   struct Excuse {
     Nanos until{};
@@ -43,6 +45,8 @@ class FreeRestarts {
     std::optional<record::Position> spent_on{};
 
     [[nodiscard]] bool covers(NodeSet nodes, Nanos progress, Nanos over) const;
+
+    KESTREL_SAVED(until, cause, exclusions, spent_on);
   };
 
   void forget_garbled(Nanos before);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "can/units.hpp"
+#include "record/saved.hpp"
 
 namespace kestrel::verify {
 
@@ -18,6 +19,8 @@ class Grace {
 
   [[nodiscard]] NodeSet removable() const { return removable_; }
   [[nodiscard]] NodeSet catching_up() const { return catching_up_; }
+
+  KESTREL_SAVED_EXCEPT((length_), faulty_, removable_, catching_up_, recovered_at_);
 
  private:
   Nanos length_;

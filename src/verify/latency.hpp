@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "can/units.hpp"
+#include "record/saved.hpp"
 
 namespace kestrel::verify {
 
@@ -14,12 +15,16 @@ struct TimedMessage {
   Nanos latency{};
   std::uint64_t n = 0;
   StreamId stream = 0;
+
+  KESTREL_SAVED(submitted, latency, n, stream);
 };
 
 struct StreamLatency {
   TimedMessage slowest;  // as for its class
   Nanos worst_within_bound{};
   bool submitted = false;  // ever
+
+  KESTREL_SAVED(slowest, worst_within_bound, submitted);
 };
 
 struct ChainLatency {
@@ -27,6 +32,8 @@ struct ChainLatency {
   Nanos worst_within_bound{};
   std::uint64_t count = 0;
   std::uint64_t past_deadline = 0;
+
+  KESTREL_SAVED(slowest, worst_within_bound, count, past_deadline);
 };
 
 // From submit to delivery at the last correct node, for messages whose sender was not paused or cut off.
@@ -55,6 +62,9 @@ class ClassLatency {
   // The worst latency among those submitted in each step of the run. Steps lengthen as the run does.
   std::vector<Nanos> worst_by_step;
   Nanos step = std::chrono::milliseconds(10);
+
+  KESTREL_SAVED(worst, worst_anywhere, worst_within_bound, worst_within_bound_from, slowest, count, total,
+                worst_by_step, step, bins_);
 
  private:
   std::vector<std::uint64_t> bins_;

@@ -18,6 +18,8 @@ class Leavers {
 
   [[nodiscard]] NodeSet leaving() const { return context_->situation.health().leaving; }
 
+  KESTREL_SAVED_EXCEPT((context_, submits_), asked_at_, free_since_, reported_, left_);
+
  private:
   void judge_stay(NodeId node, const record::Delivery& delivery);
 

@@ -21,12 +21,16 @@ class Limits {
   // Adds the limit to each later breach of a promise that holds "always".
   void finish();
 
+  KESTREL_SAVED_EXCEPT((context_, computers_), old_, started_at_, restarts_);
+
  private:
   struct Restart {
     Nanos at{};
     Nanos waits_until{};  // a computer that starts by then is not missing
     NodeSet missing = 0;
     NodeSet old = 0;
+
+    KESTREL_SAVED(at, waits_until, missing, old);
   };
 
   Link<CheckContext> context_;

@@ -29,11 +29,15 @@ class LoadMeter {
   // `end` must be within two seconds of the last attempt, or after it.
   [[nodiscard]] Load until(Nanos end) const;
 
+  KESTREL_SAVED(busy_, free_from_, recent_);
+
  private:
   struct Snapshot {
     Nanos at{};
     Nanos busy_until{};  // a frame that began before `at` may end after it
     ByBusAndUse<Nanos> busy{};
+
+    KESTREL_SAVED(at, busy_until, busy);
   };
 
   ByBusAndUse<Nanos> busy_{};

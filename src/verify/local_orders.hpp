@@ -19,6 +19,9 @@ class LocalOrders final : public Deliveries {
   void end_part(bool finished) override;
   void finish(const RecoveredLog& log) override;
 
+  KESTREL_SAVED_EXCEPT((context_, submits_, membership_, repeats_), instant_, arrivals_, spreads_,
+                       first_rank_, joined_, highest_);
+
  private:
   // Messages are ranked by their first delivery anywhere, and Message::position holds the rank.
   using Rank = record::Position;
@@ -33,12 +36,17 @@ class LocalOrders final : public Deliveries {
     NodeSet repeated = 0;
     Nanos repeated_at = kNever;
     record::Position repeated_position = 0;
+
+    KESTREL_SAVED(message, last_at, sent_at, delivered, inverted, overtaken_by, repeated, repeated_at,
+                  repeated_position);
   };
 
   struct Arrival {
     NodeId node = 0;
     record::Position position = 0;
     record::HistoryEntry entry;
+
+    KESTREL_SAVED(node, position, entry);
   };
   // The messages that have an arrival's data.
   struct Candidates {
@@ -46,6 +54,8 @@ class LocalOrders final : public Deliveries {
     Message* missed = nullptr;  // after that, the oldest that others had at an earlier instant
     Message* next = nullptr;    // and the oldest of the rest
     int just_come = 0;          // of those, to others in this instant
+
+    KESTREL_SAVED(had, missed, next, just_come);
   };
 
   void end_instant();

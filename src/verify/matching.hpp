@@ -24,15 +24,22 @@ class Matching {
   // Decides what crashes have settled, and whatever was first delivered before `stale`.
   void sweep(Nanos stale);
 
+  KESTREL_SAVED_EXCEPT((context_, submits_, timeliness_, slots_, candidates_), doubts_, may_end_graces_,
+                       put_off_);
+
  private:
   struct Sighting {
     Nanos at{};
     NodeSet nodes = 0;
     record::HistoryEntry entry;
+
+    KESTREL_SAVED(at, nodes, entry);
   };
   struct Doubt {
     record::Position position = 0;
     std::vector<Sighting> sightings;
+
+    KESTREL_SAVED(position, sightings);
   };
 
   [[nodiscard]] Slot& slot_of(const Doubt& doubt) const { return *slots_->find(doubt.position); }

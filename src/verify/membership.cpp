@@ -187,7 +187,7 @@ void Membership::judge_held(bool restart_excused) {
   if (restart_excused) held_.clear();
   if (context_->situation.may_be_restarting_freely()) return;
   for (const Wrong& wrong : std::exchange(held_, {}))
-    context_->breach(Promise::membership, wrong.check, wrong.at, [&] { return wrong.description; });
+    context_->breach(Promise::membership, wrong.check.c_str(), wrong.at, [&] { return wrong.description; });
 }
 
 }  // namespace kestrel::verify

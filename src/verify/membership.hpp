@@ -32,22 +32,31 @@ class Membership {
       judge_held(restart_excused);
   }
 
+  KESTREL_SAVED_EXCEPT((context_), failed_, overdue_, waiting_, been_members_, late_back_, babbling_,
+                       failures_, waits_, babbles_, counted_by_, held_, last_fault_, next_due_);
+
  private:
   struct Wrong {
     Nanos at{};
-    const char* check = nullptr;
+    std::string check;
     CheckContext::Description description;
+
+    KESTREL_SAVED(at, check, description);
   };
   // When something began, in bus time and by the clock of its promise.
   struct Onset {
     Nanos at{};
     Nanos clock{};
+
+    KESTREL_SAVED(at, clock);
   };
   struct Failure {
     Onset onset;
     record::Fault cause;
     bool reported = false;
     Nanos ended = kNever;
+
+    KESTREL_SAVED(onset, cause, reported, ended);
   };
 
   [[nodiscard]] Onset onset(const PausingClock& clock) const;

@@ -15,11 +15,16 @@ class Rates {
   void on_submit(const record::Event& submit, const Situation& situation);
   // Whether the stream had its Timeliness over all of a stretch.
   [[nodiscard]] bool kept(StreamId stream, Nanos from, Nanos to) const;
+  void after_loading() { meters_.resize(vehicle_->streams.size()); }
+
+  KESTREL_SAVED_EXCEPT((vehicle_), meters_);
 
  private:
   struct Lapse {
     Nanos from{};
     Nanos to{};
+
+    KESTREL_SAVED(from, to);
   };
   struct Meter {
     Nanos drained_at = kLongAgo;  // when the bucket will be empty
@@ -28,6 +33,8 @@ class Rates {
     bool rushes = false;
     bool spoilt = false;  // it has not been emptied since the last excess
     std::deque<Lapse> lapses;
+
+    KESTREL_SAVED(drained_at, last, exceeded_at, rushes, spoilt, lapses);
   };
 
   Link<const vehicle::Vehicle> vehicle_;

@@ -34,10 +34,10 @@ const PublishedClaims* published(std::string_view protocol) {
 
 bool keeps_log(std::string_view protocol) { return published(protocol) == nullptr; }
 
-Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
+Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol, record::Position log_from)
     : protocol_(std::move(protocol)),
       keeps_log_(keeps_log(protocol_)),
-      context_(vehicle, keeps_log_ ? vehicle.hardware.buses() : 1),
+      context_(vehicle, keeps_log_ ? vehicle.hardware.buses() : 1, log_from),
       next_sweep_(kSweepEvery) {
   const PublishedClaims* claims = published(protocol_);
   if (claims == nullptr) {
@@ -74,8 +74,8 @@ bool Reading::advance(Nanos to) {
   }
 }
 
-std::unique_ptr<Reading> Reading::fork() {
-  auto other = std::make_unique<Reading>(context_.vehicle, protocol_);
+std::unique_ptr<Reading> Reading::copy() const {
+  auto other = std::make_unique<Reading>(context_.vehicle, protocol_, context_.log_from);
   other->context_ = context_;
   other->submits_ = submits_;
   other->membership_ = membership_;
@@ -83,6 +83,11 @@ std::unique_ptr<Reading> Reading::fork() {
   other->refill_ = refill_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
+  return other;
+}
+
+std::unique_ptr<Reading> Reading::fork() {
+  std::unique_ptr<Reading> other = copy();
   keep(0);
   other->keep(1);
   return other;
@@ -173,6 +178,15 @@ void Reading::end_part(Nanos at) {
     context_.situation.end_part();
   }
   deliveries_->end_part(part->second.finished);
+}
+
+void Reading::on_holding(const record::Holding& holding) {
+  refill_.on_holding(holding);
+  deliveries_->on_holding(holding);
+}
+
+const BlockDigests& Reading::accepted() const {
+  return dynamic_cast<const AgreedOrder&>(*deliveries_).accepted();
 }
 
 void Reading::on_attempts(std::span<const record::Attempt> attempts) {

@@ -2,23 +2,34 @@
 #pragma once
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 
+#include "verify/block_digests.hpp"
 #include "verify/deliveries.hpp"
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
 
+namespace kestrel::record {
+class StateLoader;
+class StateSaver;
+}  // namespace kestrel::record
+
 namespace kestrel::verify {
 
 class Reading {
  public:
-  Reading(const vehicle::Vehicle& vehicle, std::string protocol);
+  Reading(const vehicle::Vehicle& vehicle, std::string protocol, record::Position log_from);
 
   // Lets time pass, stopping wherever a fault ends or something falls due. False if it has stopped short, as
   // a segment must be chosen.
   bool advance(Nanos to);
   // This reading keeps the segment of bus a, and the new one that of bus b.
   std::unique_ptr<Reading> fork();
+  [[nodiscard]] std::unique_ptr<Reading> copy() const;
+  nlohmann::json save(record::StateSaver& saver) const;
+  // `earlier`: the vehicle by which it was judging then.
+  void load(record::StateLoader& loader, const nlohmann::json& state, const vehicle::Vehicle& earlier);
 
   void watch(StreamId stream, std::uint64_t n) { context_.watched.emplace_back(stream, n); }
   void tell_of_scarcity(Scarcity::Listener listener) { context_.scarcity.listener = std::move(listener); }
@@ -27,13 +38,17 @@ class Reading {
   void on_event(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);
   void on_fault(const record::Fault& fault);
-  void on_holding(const record::Holding& holding) { refill_.on_holding(holding); }
+  void on_holding(const record::Holding& holding);
   void on_attempts(std::span<const record::Attempt> attempts);
   void on_end(const record::RunEnd& end);
   void finish(Nanos end, const RecoveredLog& log);
 
   [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
+  [[nodiscard]] const BlockDigests& accepted() const;
+
+  KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
+                       refill_, next_sweep_);
 
  private:
   void end_part(Nanos at);

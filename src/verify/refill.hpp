@@ -24,11 +24,18 @@ class Refill {
   void update();
   [[nodiscard]] Nanos next_due() const { return next_due_; }
 
+  KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
+                       era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,
+                       correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_, disk_faults_,
+                       reported_, next_due_);
+
  private:
   using Position = record::Position;
   struct Pending {
     Position first = 0;
     Position end = 0;
+
+    KESTREL_SAVED(first, end);
   };
 
   void take_delivered(NodeId node);

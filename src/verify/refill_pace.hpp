@@ -19,6 +19,9 @@ class RefillPace {
   // Whether some disk's time is running out.
   [[nodiscard]] bool running() const { return running_; }
 
+  KESTREL_SAVED_EXCEPT((context_), replaced_, late_, replaced_at_, correct_, fit_, running_, since_,
+                       spare_then_, needed_, copied_at_);
+
  private:
   // Those that could be refilled now.
   [[nodiscard]] NodeSet fit() const;

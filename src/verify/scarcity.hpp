@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "can/units.hpp"
+#include "record/saved.hpp"
 
 namespace kestrel::verify {
 
@@ -25,10 +26,14 @@ class Scarcity {
 
   Listener listener;
 
+  KESTREL_SAVED_EXCEPT((listener), excused_, since_, total_);
+
  private:
   struct Excused {
     Nanos from{};
     Nanos to{};
+
+    KESTREL_SAVED(from, to);
   };
 
   std::deque<Excused> excused_;  // rising, and apart

@@ -55,6 +55,12 @@ void Situation::on_fault(const record::Fault& fault) {
   refresh();
 }
 
+void Situation::carry_over(std::span<const int> classes, NodeSet added) {
+  faults_.carry_over(classes, added);
+  const bool renumbered = !classes.empty() && classes.back() + 1 != std::ssize(classes);
+  if (added != 0 || renumbered) refresh();
+}
+
 void Situation::on_attempts(std::span<const record::Attempt> attempts) {
   if (attempts.empty()) return;
   behind_.on_wire_known();

@@ -18,6 +18,8 @@ namespace kestrel::verify {
 struct PausingClock {
   Nanos time{};
   bool runs = true;
+
+  KESTREL_SAVED(time, runs);
 };
 
 class Situation {
@@ -35,6 +37,8 @@ class Situation {
 
   void on_fault(const record::Fault& fault);
   void on_attempts(std::span<const record::Attempt> attempts);
+  // After loading: `classes` has each class's new number, and the vehicle then lacked the nodes `added`.
+  void carry_over(std::span<const int> classes, NodeSet added);
   void on_start(NodeId node);
   void on_joined(NodeSet nodes);
   void on_excluded(NodeId node);
@@ -57,6 +61,7 @@ class Situation {
 
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
+  [[nodiscard]] const std::vector<record::Fault>& lasting_faults() const { return faults_.lasting(); }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] NodeSet needlessly_out() const { return wronged_ | overdue_; }
   // The spare capacity's time so far.
@@ -98,6 +103,13 @@ class Situation {
   [[nodiscard]] Nanos time_beyond_bound() const { return time_beyond_; }
   [[nodiscard]] const std::vector<Stretch>& beyond_bound() const { return beyond_; }
 
+  KESTREL_SAVED_EXCEPT((vehicle_, computers_, majority_), faults_, buses_, frames_, frames_taken_,
+                       last_frame_, behind_, spare_, health_, timeline_, view_, joined_, restarted_, blank_,
+                       put_out_, wronged_, overdue_, grace_, own_grace_, removal_grace_, joined_at_, now_,
+                       refreshed_, next_change_, quorum_lost_at_, removal_clock_, rejoin_clock_, progress_,
+                       needed_from_, faulted_, time_passed_over_, time_guarded_, time_beyond_, excess_,
+                       beyond_, merge_gap_);
+
  private:
   // Attempts come ahead of the history, and wait for their time.
   struct Frame {
@@ -108,6 +120,8 @@ class Situation {
     bool failed = false;
     bool kept = false;  // by some receiver; only on the first of its lines, if both buses carried it
     SpareCapacity::Use use{};
+
+    KESTREL_SAVED(start, end, senders, bus, failed, kept, use);
   };
 
   void take_frames();

@@ -26,6 +26,9 @@ struct Slot {
   std::uint64_t n = 0;
 
   [[nodiscard]] bool filled() const { return first_node != kNoNode; }
+
+  KESTREL_SAVED(entry, first_node, matched, undecided, flagged, flagged_between_members, first_at, last_at,
+                last_bound_at, submitted, deadline, accepted_at, on_time, life, n);
 };
 
 inline constexpr record::Position kPageSlots = 256;
@@ -56,6 +59,9 @@ class Slots {
     last_page_ = {};
     return pages_;
   }
+  void after_loading() { last_page_ = {}; }
+
+  KESTREL_SAVED_EXCEPT((last_page_), pages_);
 
  private:
   std::map<record::Position, Page> pages_;

@@ -29,6 +29,11 @@ class SpareCapacity {
   // Of the time so far in which a majority was audible, what messages and their overhead have left.
   [[nodiscard]] double share_left(Nanos now) const;
 
+  KESTREL_SAVED_EXCEPT((removal_, rejoin_, restart_), removal_granted_at_, rejoin_granted_at_,
+                       restart_granted_at_, joining_, allowed_at_, allowed_, spare_, followed_, free_from_,
+                       audible_, disk_fails_, audible_time_, regular_time_, sound_time_,
+                       sound_announcements_);
+
  private:
   void allow(Nanos now, Nanos time);
   // How many of them have not had this allowance lately. They now have.

@@ -29,6 +29,9 @@ struct Message {
     return content().same_content(entry);
   }
   [[nodiscard]] record::HistoryEntry content() const { return {data, stream, size}; }
+
+  KESTREL_SAVED(submitted, member_since, ended, first_delivered, data, position, life, n, stream, size,
+                of_member, outcome, late_at_sender);
 };
 
 class Submits {
@@ -56,6 +59,9 @@ class Submits {
   // "imu-a.rate #12".
   [[nodiscard]] std::string name(const Message& message) const;
   [[nodiscard]] std::string line(const Message& message) const;
+  void after_loading() { streams_.resize(context_->vehicle.streams.size()); }
+
+  KESTREL_SAVED_EXCEPT((context_), owed_, streams_);
 
  private:
   struct Stream {
@@ -63,6 +69,8 @@ class Submits {
     Nanos crashed_at = kLongAgo;
     std::uint32_t life = 0;
     std::uint64_t next_n = 0;
+
+    KESTREL_SAVED(messages, crashed_at, life, next_n);
   };
 
   void end_lives(NodeSet nodes, Nanos crashed_at);

@@ -212,6 +212,10 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
   }
   if (verdict[Promise::durability].claimed && !verdict.had_disks)
     gaps.emplace_back("the disks, which were not at hand");
+  if (verdict.uncompared != 0) {
+    gaps.push_back(fmt::format(
+        "the contents of the log's oldest {} messages, since their neighbours are gone", verdict.uncompared));
+  }
   for (const std::string& name : programs_of(vehicle, verdict.end.never_started))
     gaps.push_back(fmt::format("the program of {}, which never started", name));
   if (verdict.end.counters.contains("programs_unheard"))
@@ -312,6 +316,9 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                                            {"error", one.error},
                                            {"text", one.text()}});
   }
+  summary["dropped"] = Json::array();
+  for (const record::Gap& gap : verdict.dropped)
+    summary["dropped"].push_back({{"from_s", seconds(gap.from)}, {"to_s", seconds(gap.to)}});
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;
@@ -345,6 +352,11 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
   for (const record::ProgramFailure& failure : verdict.program_failures) {
     text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
     breached = true;
+  }
+  if (!verdict.dropped.empty()) {
+    text +=
+        fmt::format("This covers the whole run. --keep dropped {} from the record, after it was checked.\n",
+                    record::to_text(verdict.dropped));
   }
   if (breached && !info.replay_command.empty()) text += fmt::format("Replay with: {}\n", info.replay_command);
   return text + last_line(info, verdict);

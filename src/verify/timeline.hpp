@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "can/units.hpp"
+#include "record/saved.hpp"
 
 namespace kestrel::verify {
 
@@ -32,6 +33,9 @@ struct Conditions {
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
   [[nodiscard]] NodeSet beyond_suspicion() const { return calm ? members() & established : 0; }
   bool operator==(const Conditions&) const = default;
+
+  KESTREL_SAVED(correct, in_group, entitled, unhindered, alive, unpaused, established, steady, reaching_disks,
+                reaching_copies, within_bound, calm, group_stands);
 };
 
 class Timeline {
@@ -67,11 +71,15 @@ class Timeline {
   [[nodiscard]] Nanos last_beyond(Nanos at) const;
   void forget_before(Nanos at);
 
+  KESTREL_SAVED(steps_, kept_through_);
+
  private:
   struct Step {
     Nanos since{};
     Nanos last_beyond{};  // before `since`
     Conditions conditions;
+
+    KESTREL_SAVED(since, last_beyond, conditions);
   };
 
   [[nodiscard]] std::deque<Step>::const_iterator step_at(Nanos at) const {

@@ -32,14 +32,19 @@ class Timeliness {
   void settle(record::Position position, const Slot& slot);
   void settle_refusals(Nanos before);
   void settle_slow_accepts(Nanos before);
+  Chains& chains() { return chains_; }
   // Whether a delivery at `at`, if past its deadline, must say so.
   [[nodiscard]] bool must_flag(NodeId sender, Nanos submitted, Nanos at) const;
+
+  KESTREL_SAVED_EXCEPT((context_, submits_, urgent_deadline_), chains_, refusals_, slow_accepts_);
 
  private:
   struct Refused {
     record::Event event;
     Nanos submitted{};
     bool of_member = false;
+
+    KESTREL_SAVED(event, submitted, of_member);
   };
 
   void raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot);

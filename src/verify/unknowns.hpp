@@ -27,6 +27,8 @@ class Unknowns {
     return open_.empty() ? kNever : std::ranges::min(open_, {}, &Unknown::submitted).submitted;
   }
 
+  KESTREL_SAVED_EXCEPT((context_), open_, restarts_);
+
  private:
   struct Unknown {
     record::Event event;
@@ -34,6 +36,8 @@ class Unknowns {
     Nanos member_since{};
     bool of_member = false;
     bool of_leaver = false;
+
+    KESTREL_SAVED(event, submitted, member_since, of_member, of_leaver);
   };
 
   // False if it is too early to say.

@@ -10,6 +10,7 @@
 
 #include "record/events.hpp"
 #include "record/run.hpp"
+#include "verify/breach_times.hpp"
 #include "verify/latency.hpp"
 #include "verify/load_meter.hpp"
 
@@ -32,6 +33,8 @@ struct Violation {
   std::string check;  // a short fixed name, such as "same-position"
   std::string what;   // one sentence
   std::string event;  // the offending history line, if there is one
+
+  KESTREL_SAVED(at, check, what, event);
 };
 
 struct Finding {
@@ -45,6 +48,8 @@ struct Finding {
   [[nodiscard]] bool judged() const {
     return claimed && !waived && ((tested && !of_other_rules) || breaches != 0);
   }
+
+  KESTREL_SAVED(claimed, waived, tested, of_other_rules, breaches, first);
 };
 
 struct Tally {
@@ -62,18 +67,25 @@ struct Tally {
   std::uint64_t group_restarts = 0;  // these three, excused or not
   std::uint64_t exclusions = 0;
   std::uint64_t misled = 0;
+
+  KESTREL_SAVED(submitted, accepted, refused, unknown, delivered, late, judged, views, refused_from_correct,
+                late_between_correct, omissions, group_restarts, exclusions, misled);
 };
 
 struct Stretch {
   Nanos from{};
   Nanos to{};
   std::string_view cause;  // of its start
+
+  KESTREL_SAVED(from, to, cause);
 };
 
 // One of the stated limits of the promises that hold "always".
 struct PassedLimit {
   Nanos at{};
   std::string limit;
+
+  KESTREL_SAVED(at, limit);
 };
 
 struct Refills {
@@ -81,10 +93,13 @@ struct Refills {
   std::uint64_t whole = 0;     // of those
   Nanos slowest{};             // from the fault until the disk was whole
   Nanos scarce{};              // for how long some accepted message was
+
+  KESTREL_SAVED(replaced, whole, slowest, scarce);
 };
 
 struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
+  BreachTimes breach_times;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
   std::vector<StreamLatency> streams;
@@ -101,7 +116,9 @@ struct Verdict {
   std::optional<PassedLimit> passed_limit;
   Refills refills;
   bool had_disks = false;
-  NodeSet plans_refused = 0;  // nodes that found that the group has another plan
+  std::uint64_t uncompared = 0;      // entries on them: see BlockDigests
+  std::vector<record::Gap> dropped;  // from the record, once judged. Whoever has the record fills this in.
+  NodeSet plans_refused = 0;         // nodes that found that the group has another plan
   Load load{};
   bool finished = false;  // the run ended in good order, and was not killed
   record::RunEnd end;
@@ -122,6 +139,11 @@ struct Verdict {
     return total;
   }
   [[nodiscard]] bool failed() const { return violations() != 0 || !program_failures.empty(); }
+
+  KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, chains,
+                       max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
+                       max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
+                       refills, had_disks, uncompared, plans_refused, load, finished, end, program_failures);
 };
 
 }  // namespace kestrel::verify

@@ -1,33 +1,41 @@
 // A sample of the accepted messages that the retention limit does not yet let go, in order of submit.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
 #include "record/events.hpp"
-#include "verify/shelf.hpp"
 
 namespace kestrel::verify {
 
 class YoungAccepts {
  public:
-  // Ignores one that was submitted less than 10 ms after the last.
-  void add(Nanos submitted, record::Position position);
-  void forget_before(Nanos submitted);
+  explicit YoungAccepts(Nanos retention) : every_(std::max(kMostOften, retention / kMostSamples)) {}
+
+  // Ignores one that was submitted soon after the last.
+  void add(Nanos submitted, record::Position position) {
+    if (samples_.empty() || submitted >= samples_.back().first + every_)
+      samples_.emplace_back(submitted, position);
+  }
+  void forget_before(Nanos submitted) {
+    while (!samples_.empty() && samples_.front().first < submitted) samples_.pop_front();
+  }
   // The position of the first that was submitted at that time or later.
-  [[nodiscard]] std::optional<record::Position> first_from(Nanos submitted) const;
+  [[nodiscard]] std::optional<record::Position> first_from(Nanos submitted) const {
+    const auto found = std::ranges::lower_bound(samples_, submitted, {}, &Sample::first);
+    return found == samples_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  KESTREL_SAVED_EXCEPT((every_), samples_);
 
  private:
-  // Each has a time and a position in turn. The first and last pages are in memory.
-  struct Page {
-    Shelf::Words words{};
-    std::shared_ptr<const Shelf::Page> shelved{};
-  };
+  using Sample = std::pair<Nanos, record::Position>;
+  static constexpr Nanos kMostOften = std::chrono::milliseconds(10);
+  static constexpr int kMostSamples = 4096;
 
-  Shelf shelf_;
-  std::deque<Page> pages_;
-  std::size_t forgotten_ = 0;  // words of the first
-  Nanos last_{};
+  Nanos every_;
+  std::deque<Sample> samples_;
 };
 
 }  // namespace kestrel::verify

@@ -1,0 +1,84 @@
+#include "record/outline.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "record/run_json.hpp"
+
+namespace kestrel::record {
+
+std::filesystem::path volume_file(const std::filesystem::path& directory, Volume volume) {
+  return directory / kVolumeFolder / fmt::format("{:08}.kr", volume);
+}
+
+std::string to_text(std::span<const Gap> gaps) {
+  constexpr std::size_t kListed = 4;
+  const auto times = [](Nanos from, Nanos to) {
+    return fmt::format("{:.3f} to {:.3f} s", Seconds(from).count(), Seconds(to).count());
+  };
+  if (gaps.size() > kListed)
+    return fmt::format("{} stretches from {}", gaps.size(), times(gaps.front().from, gaps.back().to));
+  std::vector<std::string> each;
+  for (const Gap& gap : gaps) each.push_back(times(gap.from, gap.to));
+  return fmt::to_string(fmt::join(each, " and "));
+}
+
+bool Outline::needs_text(ChunkKind kind) {
+  return kind == ChunkKind::info || kind == ChunkKind::end || kind == ChunkKind::lives;
+}
+
+void Outline::add(ChunkKind kind, Nanos to, std::string_view text) {
+  // Attempts count only once the history that goes with them is there.
+  if (kind == ChunkKind::attempts) return;
+  if (kind == ChunkKind::info) return add_info(to, text);
+  if (parts.empty()) throw_damaged("it does not begin with its vehicle");
+  Part& part = parts.back();
+  part.to = std::max(part.to, to);
+  part.finished = kind == ChunkKind::end;
+  starts.back().to = std::max(starts.back().to, to);
+  if (kind == ChunkKind::history) {
+    kills = 1;
+  } else if (kind == ChunkKind::end) {
+    part.program_failures.clear();
+    starts.back().end = text;
+    kills = 0;
+  } else if (kind == ChunkKind::lives) {
+    Lives lives;
+    if (text.size() != sizeof lives) throw_damaged("a list of lives has the wrong size");
+    std::memcpy(lives.data(), text.data(), sizeof lives);
+    std::ranges::transform(reserved, lives, reserved.begin(), std::ranges::max);
+  }
+}
+
+void Outline::add_info(Nanos to, std::string_view text) {
+  const RunInfo info = parse_run_info(text);
+  const bool amends = !parts.empty() && info.lineage == (lineage_is_latest ? lineage : Lineage{});
+  if (!amends || info.lineage.empty()) ++kills;
+  if (parts.empty()) first_nodes = info.vehicle.all_nodes();
+  // Within a part, each has the failures of those before it.
+  if (!parts.empty() && info.lineage == lineage) parts.back().program_failures.clear();
+  lineage_is_latest = !info.lineage.empty();
+  if (lineage_is_latest) lineage = info.lineage;
+  parts.push_back({info.provenance.version, parts.empty() ? Nanos{0} : parts.back().to, false,
+                   info.program_failures, lineage.size(), info.vehicle.urgent_deadline()});
+
+  const Nanos from = starts.empty() ? Nanos{0} : starts.back().to;
+  if (!amends || !starts.back().end.empty()) starts.push_back({{}, {}, from, from});
+  starts.back().info = text;
+  starts.back().to = std::max(starts.back().to, to);
+}
+
+void Outline::drop(const Gap& gap) {
+  if (gaps.empty() || gaps.back().end != gap.first) return gaps.push_back(gap);
+  gaps.back().end = gap.end;
+  gaps.back().to = gap.to;
+}
+
+Volume Outline::kept_from(Volume first) const {
+  const auto gap = std::ranges::upper_bound(gaps, first, {}, &Gap::end);
+  return gap != gaps.end() && gap->first <= first ? gap->end : first;
+}
+
+}  // namespace kestrel::record
