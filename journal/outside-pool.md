@@ -45,6 +45,8 @@ Our first guess for the random timers was that the copies stopped at different t
 
 ## What was not
 
+[The pool's entry](pool.md#what-the-outside-check-left-open) says what became of these.
+
 - **A flaky failure in the last seconds before a machine dies in mid-flight is dropped** if the replay passes. A shutdown can cause just such a failure, so keeping it would let
   a machine's death fail a sound vehicle. The command now says what happened.
 - **A large folder with over eight injections has no replay command that works without it.** The submitter still has the injections.

@@ -95,6 +95,34 @@ We built the first two as one mechanism (`fleet/pooled/messages.hpp`). A standby
 and its result displaced the true owner's, so the vehicle was flown a third time. The histories were right, but the standby had gained nothing. A copy must now write the deed after its
 end before it reports. The same test, unchanged, then passed 25 times in 25.
 
+## A standby that lost its place
+
+The test of a cut then failed once on a loaded machine: the history was right, but the vehicle had not been finished by the standby's copy. That run left no logs, so its own cause is not known.
+Crowding six tests on a core did not repeat it, and nor did slow syncs. Stopping one server, worker or command at a time for 1 to 10 s did, in 4 of 55 runs.
+
+| what the logs showed | runs | what we did |
+| --- | --- | --- |
+| The job was missing from the engine's list, and [all workers dropped it](bugs/pool-ends-flights-when-a-posting-is-missing.md). | 1 | A worker waits for word that it was removed. |
+| A later copy caught up, and took the deed from a new owner that was alive but had not renewed it for 5 s. | 2 | The wait is 15 s while the owner's beacons are heard, or if its flight has ended. A dead owner still costs 5 s. |
+| A third copy caught up during the election, and won the deed before the standby. | 1 | Nothing: either copy serves as well. |
+
+So the test was also wrong, since an owner that stalls for long enough must lose its vehicle. It now keeps later copies from catching up, and only the standby's first flight can finish.
+Our first guesses were others, and no run showed them, but the code allowed them and they are closed too. Two copies of one task compared their progress, so each could give way
+to the other; now the older stays. A copy could read a deed that was newer than its journal, and fly past an injection; now it waits.
+
+The same reading found waits that a stall could use up. `inject --vehicle all` silently passed over a vehicle that it had not heard within 0.8 s. A record whose machine was silent for 6 s was flown
+again, `status` and `cancel` tried only once, and a worker ran a task twice if its lease lapsed meanwhile. Requests now share one retry loop, `insist`, which does not count the caller's own stalls.
+
+## What the outside check left open
+
+- **A failure just before a death** [now stands](bugs/pool-drops-a-failure-before-a-death.md). The price is that a program which turns a shutdown's SIGTERM into an error of its own, while the worker
+  outlives it, fails its vehicle. That would happen on one machine too, and we prefer it to a false pass.
+- **Kills from outside** were told from a vehicle's own by falling within 5 s of each other. A vehicle is deterministic, so its own fall at the very same instant, and only those are kept now.
+- **`pool stop`** is an entry in the journal, like an injection, so it outlives a machine. `pool cancel` could not do that, since it may run on a machine that lacks the journal.
+- **Spare folders** are deleted on the submitter's word. Deleting those of every job that is not posted would be simpler, but would lose results whenever the engine forgot a job.
+- **A file that was not sent** is recognised from the program's own message. Running each failure again on the submitter's machine would catch more, but would
+  take a program that fails only sometimes for one that lacks a file, and a long flight would take hours.
+
 ## Questions that only real machines can answer
 
 `bench/pool_machines.sh` has the steps for the first two.

@@ -19,11 +19,11 @@ class PoolCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {{"ACTION", &action_,
-             "join, status, cancel or fetch. KESTREL_POOL lists the servers as HOST:PORT,..., and "
-             "KESTREL_TOKEN is "
-             "the pool's secret",
+             "join, status, cancel, stop or fetch. KESTREL_POOL lists the servers as HOST:PORT,..., and "
+             "KESTREL_TOKEN is the pool's secret",
              kRequired},
-            {"JOB", &job_, "For cancel: the job's id, or the start of it. For fetch: the fleet's folder"},
+            {"JOB", &job_,
+             "For cancel: the job's id, or the start of it. For stop and fetch: the fleet's folder"},
             {"--vehicle", &vehicles_, "For fetch: the vehicles, by number or folder name (default: all)"},
             {"--dir", &folder_, "For join: the only folder that this machine writes in"},
             {"--serve", &serve_,
@@ -40,14 +40,15 @@ class PoolCommand : public Command {
       throw InputError("--dir, --serve and --cores are for `kestrel pool join`");
     if (action_ != "status" && json_) throw InputError("--json is for `kestrel pool status`");
     if (action_ != "fetch" && !vehicles_.empty()) throw InputError("--vehicle is for `kestrel pool fetch`");
-    if ((action_ == "cancel" || action_ == "fetch") == job_.empty())
+    if ((action_ == "cancel" || action_ == "stop" || action_ == "fetch") == job_.empty())
       throw InputError(
-          "`kestrel pool cancel` takes a job, and `kestrel pool fetch` a folder; the others take neither");
+          "`kestrel pool cancel` takes a job, and `stop` and `fetch` a folder; the others take neither");
+    if (action_ == "stop") return fleet::pooled::Control(job_).stop() ? kExitOk : kExitBadInput;
     if (action_ == "fetch") return fetch();
     if (action_ == "join") return join();
     if (action_ == "status") return status();
     if (action_ != "cancel")
-      throw InputError(fmt::format("{:?} is not join, status, cancel or fetch", action_));
+      throw InputError(fmt::format("{:?} is not join, status, cancel, stop or fetch", action_));
     fmt::print("Job {} is cancelled.\n", pool::cancel(pool::settings_from_environment(), job_));
     return kExitOk;
   }
@@ -113,7 +114,7 @@ class PoolCommand : public Command {
 };
 
 const bool kPoolListed = list<PoolCommand>(
-    "pool", "Join a pool of machines, list its machines and jobs, cancel a job, or fetch a fleet's records",
+    "pool", "Join a pool of machines, list its machines and jobs, cancel a job, or stop or fetch a fleet",
     "kestrel pool join --dir pool --serve rig-1:7500");
 
 }  // namespace

@@ -52,7 +52,11 @@ bool inject(const std::filesystem::path& folder, std::span<const std::string> ch
             const std::string& fault) {
   std::optional<pooled::Control> on_pool;
   if (pooled::is_on_pool(folder)) on_pool.emplace(folder);
-  const std::vector<Line> lines = on_pool ? on_pool->call_roll() : call_roll(folder);
+  std::vector<Line> lines = on_pool ? on_pool->call_roll() : call_roll(folder);
+  // One that happens not to have been heard must not be passed over.
+  for (const std::uint64_t item : on_pool ? on_pool->begun() : Items{}) {
+    if (lines.at(item).state == State::waiting) lines[item].state = State::starting;
+  }
   if (chosen.empty()) {
     throw InputError(
         fmt::format("{} is a fleet: add --vehicle N or --vehicle all, or name a folder such as {}",
@@ -67,6 +71,10 @@ bool inject(const std::filesystem::path& folder, std::span<const std::string> ch
   // All at once, so that a vehicle that is held up does not delay the others' faults.
   std::map<std::uint64_t, std::future<std::string>> answers;
   for (const std::uint64_t item : items) answers[item] = std::async(std::launch::async, inject_into, item);
+  return print_answers(answers);
+}
+
+bool print_answers(std::map<std::uint64_t, std::future<std::string>>& answers) {
   bool all_took_it = true;
   for (auto& [item, answer] : answers) {
     try {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
+#include <map>
 #include <span>
 #include <string>
 
@@ -12,5 +14,8 @@ namespace kestrel::fleet {
 // that is named is not running.
 bool inject(const std::filesystem::path& folder, std::span<const std::string> chosen,
             const std::string& fault);
+
+// Waits for each vehicle's answer, by item, and prints it. Returns whether none was an InputError.
+bool print_answers(std::map<std::uint64_t, std::future<std::string>>& answers);
 
 }  // namespace kestrel::fleet

@@ -31,10 +31,14 @@ class Client {
   void run(Job job, const Order& order);
   // Until this, the same command finds their results on the pool. After it, that runs them afresh.
   void remove_finished();
+  // Removes the job at once, with any results.
+  void withdraw(const Job& job);
 
   [[nodiscard]] Connection& connection() { return *connection_; }
 
  private:
+  void count_as_finished(const Job& job);
+
   std::chrono::duration<double> patience_;
   std::optional<Connection> connection_;
   std::vector<Posting> finished_;

@@ -1,5 +1,6 @@
 #include "pool/connection.hpp"
 
+#include <algorithm>
 #include <csignal>
 #include <future>
 #include <map>
@@ -11,7 +12,9 @@
 namespace kestrel::pool {
 namespace {
 
-constexpr std::int64_t kAnswerMs = 2000;
+constexpr std::int64_t kAnswerMs = kLongestAnswer.count();
+// As long as a server allows for a handshake, since one that is only busy must not be called absent.
+constexpr std::int64_t kGreetingMs = 5000;
 // With two pings unanswered, a client tries another server.
 constexpr std::int64_t kPingMs = 1000;
 constexpr std::int64_t kReconnectMs = 200;
@@ -70,8 +73,9 @@ Owned<natsOptions> options_for(std::span<const ServerAddress> servers, const Cre
 
 Answer greet(const ServerAddress& server, const Credentials& credentials) {
   natsConnection* connection = nullptr;
-  const natsStatus status =
-      NATS(natsConnection_Connect)(&connection, options_for({&server, 1}, credentials).get());
+  const Owned<natsOptions> options = options_for({&server, 1}, credentials);
+  check_nats(NATS(natsOptions_SetTimeout)(options.get(), kGreetingMs));
+  const natsStatus status = NATS(natsConnection_Connect)(&connection, options.get());
   const Owned<natsConnection> closed(connection, NATS(natsConnection_Destroy));
   if (status == NATS_OK) return Answer::accepts;
   // A handshake also fails if the server dies in it.
@@ -151,13 +155,19 @@ Answers greet_servers(const Settings& settings, const Credentials& credentials) 
   return answers;
 }
 
-Connection::Connection(const Settings& settings, const Credentials& credentials) {
+void require_quorum(const Answers& answers) {
+  if (2 * std::ranges::count(answers, Answer::accepts, &Answers::value_type::second) <= std::ssize(answers))
+    throw Unavailable("the servers that answer are no quorum");
+}
+
+Connection::Connection(const Settings& settings, const Credentials& credentials, Clock::duration patience) {
   natsConnection* connection = nullptr;
-  if (NATS(natsConnection_Connect)(&connection, options_for(settings.servers, credentials).get()) !=
-      NATS_OK) {
+  const Owned<natsOptions> wanted = options_for(settings.servers, credentials);
+  insist(patience, [&] {
+    if (NATS(natsConnection_Connect)(&connection, wanted.get()) == NATS_OK) return;
     greet_servers(settings, credentials);
     throw Unavailable("no server of the pool answers");
-  }
+  });
   handles_ = std::make_unique<Handles>(Handles{{connection, NATS(natsConnection_Destroy)}});
   jsOptions options{};
   options.Wait = kAnswerMs;

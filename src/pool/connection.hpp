@@ -9,6 +9,7 @@
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "pool/credentials.hpp"
@@ -19,6 +20,10 @@ using Clock = std::chrono::steady_clock;
 
 // What a server takes in one message.
 inline constexpr std::size_t kLongestMessage = 8 << 20;
+
+inline constexpr std::chrono::milliseconds kLongestAnswer{2000};
+// How long a pool that still has its quorum may take to elect leaders, and its clients to change servers.
+inline constexpr std::chrono::seconds kLongestElection{15};
 
 // The engine did not do what was asked, or did not say so in time. It is worth asking again.
 struct Unavailable : std::runtime_error {
@@ -32,6 +37,21 @@ bool attempt(const auto& call) {
     return true;
   } catch (const Unavailable&) {
     return false;
+  }
+}
+
+// Repeats the call while it throws that, for about `patience`. A stall of this process says nothing about
+// the other end, so no try counts for longer than an answer may take.
+auto insist(Clock::duration patience, const auto& call) {
+  constexpr std::chrono::milliseconds kPause{200};
+  for (;; std::this_thread::sleep_for(kPause)) {
+    const Clock::time_point began = Clock::now();
+    try {
+      return call();
+    } catch (const Unavailable&) {
+      patience -= kPause + std::min<Clock::duration>(Clock::now() - began, kLongestAnswer);
+      if (patience <= Clock::duration{}) throw;
+    }
   }
 }
 
@@ -63,10 +83,15 @@ class Subscription {
   std::shared_ptr<void> subscription_;
 };
 
+// An address that does not answer within this is more likely a mistake than an outage.
+inline constexpr std::chrono::seconds kFirstContact{10};
+
 enum class Answer : std::uint8_t { none, accepts, wrong_token };
 using Answers = std::map<std::string, Answer>;  // by server
 // Throws InputError if more of them turn the token down than accept it, and Unavailable if none answers.
 Answers greet_servers(const Settings& settings, const Credentials& credentials);
+// Throws Unavailable.
+void require_quorum(const Answers& answers);
 
 struct StreamShape {
   const char* name;
@@ -87,8 +112,9 @@ struct Backlog {
 // Calls throw Unavailable. Once made, it reconnects by itself for ever.
 class Connection {
  public:
-  // If no server accepts it, it throws as greet_servers() does.
-  Connection(const Settings& settings, const Credentials& credentials);
+  // If no server accepts it in time, it throws as greet_servers() does.
+  Connection(const Settings& settings, const Credentials& credentials,
+             Clock::duration patience = kFirstContact);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();

@@ -147,6 +147,24 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
   }
 }
 
+std::string file_left_behind(const Job& job, const std::string& failure) {
+  if (failure.find(std::strerror(ENOENT)) == std::string::npos &&
+      failure.find("FileNotFoundError") == std::string::npos)
+    return {};
+  // Python quotes the name, and perror() ends it with a colon.
+  for (const char* separators : {"'\"", "'\" :[]"}) {
+    for (std::size_t from = 0, to = 0; to != std::string::npos; from = to + 1) {
+      to = failure.find_first_of(separators, from);
+      const fs::path named = failure.substr(from, to - from);
+      if (!is_file(named) || find_file(job, fs::absolute(named)) != nullptr) continue;
+      return fmt::format(
+          "a program did not find {} on the pool, although this machine has it; give it to --send",
+          named.string());
+    }
+  }
+  return {};
+}
+
 vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs) {
   for (std::vector<std::string>& words : programs) {
     put_on_path(place, job, words[0]);

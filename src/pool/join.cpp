@@ -37,8 +37,8 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
   std::optional<Connection> connection;
   for (bool told = false; !connection && !leaving;) {
     try {
-      greet_servers(settings, credentials);  // its own server would accept any token
-      connection.emplace(settings, credentials);
+      require_quorum(greet_servers(settings, credentials));  // its own server would accept any token
+      connection.emplace(settings, credentials, 0s);
     } catch (const Unavailable& error) {
       if (!std::exchange(told, true)) fmt::print(stderr, "{}; still trying\n", error.what());
       std::this_thread::sleep_for(500ms);
@@ -53,7 +53,7 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
 }  // namespace
 
 int join(const Settings& settings, const JoinOptions& options) {
-  WorkerOptions working{fs::weakly_canonical(fs::absolute(options.folder)), options.cores};
+  WorkerOptions working{fs::weakly_canonical(fs::absolute(options.folder)), options.cores, options.inspect};
   std::optional<Server> server;
   if (options.serve) server.emplace(settings, *options.serve, working.folder / "server");
   const os::FileLock lock = claim_folder(working.folder);

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "pool/settings.hpp"
+#include "pool/shelf.hpp"
 
 namespace kestrel::pool {
 
@@ -12,6 +12,7 @@ struct JoinOptions {
   std::filesystem::path folder;
   int cores = 1;
   std::optional<ServerAddress> serve;
+  Inspect inspect{};
 };
 
 // Until SIGINT, SIGTERM or SIGHUP. Returns the exit status.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "pool/connection.hpp"
@@ -66,6 +67,29 @@ std::string server_program() {
   throw InputError("--serve needs the program nats-server; install the package of that name");
 }
 
+// It names the machine's boot for as long as the server's files may be unsynced.
+constexpr const char* kInUse = "in-use";
+
+std::string this_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
+// The server syncs some of its files rarely, and others never. On what a power loss leaves of them it starts,
+// but may never elect or follow a leader again (journal/pool.md).
+bool may_be_torn(const fs::path& folder) {
+  if (fs::exists(folder / kInUse) && vehicle::read_text(folder / kInUse) != this_boot()) return true;
+  // A disk can also lose its power alone.
+  std::error_code none;
+  for (const fs::path& stream : fs::directory_iterator(folder / "jetstream/$G/streams", none)) {
+    for (const char* file : {"meta.inf", "meta.sum"}) {
+      if (fs::is_empty(stream / file, none)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Server::Server(const Settings& settings, const ServerAddress& listen, fs::path folder)
@@ -112,6 +136,12 @@ void Server::start(const Credentials& credentials) {
   stop();
   fs::create_directories(folder_);
   fs::permissions(folder_, fs::perms::owner_all);
+  if (may_be_torn(folder_)) {
+    fmt::print(stderr, "a power loss may have damaged the server's files, so it starts without them\n");
+    fs::remove_all(folder_ / "jetstream");
+  }
+  vehicle::write_text(folder_ / kInUse, this_boot());
+  vehicle::sync_to_disk(folder_);
   vehicle::write_text(folder_ / "authority.pem", credentials.authority);
   vehicle::write_text(folder_ / "certificate.pem", credentials.certificate);
   vehicle::write_text(folder_ / "key.pem", credentials.key);
@@ -149,6 +179,13 @@ void Server::stop() {
     ::kill(process_.pid(), SIGINT);
     pollfd ended{process_.descriptor(), POLLIN, 0};
     ::poll(&ended, 1, kPatienceMs);
+    process_ = {};
+    try {
+      for (const fs::path& path : fs::recursive_directory_iterator(folder_)) vehicle::sync_to_disk(path);
+      fs::remove(folder_ / kInUse);
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "kestrel: {}\n", error.what());
+    }
   }
   process_ = {};
 }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
 #include "pool/files.hpp"
 #include "vehicle/input_error.hpp"
@@ -15,12 +14,12 @@ namespace kestrel::pool {
 namespace {
 
 namespace fs = std::filesystem;
-using namespace std::chrono_literals;
 
 constexpr std::size_t kPieceBytes = 512 << 10;
 // An answer begins with one of these.
 constexpr char kGranted = '+';
 constexpr char kDenied = '-';
+constexpr const char* kWantedNote = "shelf.wanted";
 
 std::string shelf_subject(const std::string& machine) { return "shelf." + sha256_of(machine); }
 
@@ -40,12 +39,11 @@ std::string cbor_of(const Json& value) {
 std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json request) {
   request["folder"] = folder.path;
   std::string answer;
-  // Either end may be on its way to another server.
-  for (const Clock::time_point end = Clock::now() + 6s; answer.empty();
-       std::this_thread::sleep_for(answer.empty() ? 200ms : 0ms)) {
-    if (Clock::now() > end) throw Unavailable(fmt::format("{} does not answer", folder.machine));
-    attempt([&] { answer = connection.request(shelf_subject(folder.machine), cbor_of(request)); });
-  }
+  attempt([&] {
+    answer = insist(kLongestElection,
+                    [&] { return connection.request(shelf_subject(folder.machine), cbor_of(request)); });
+  });
+  if (answer.empty()) throw Unavailable(fmt::format("{} does not answer", folder.machine));
   if (answer[0] != kGranted) throw Unavailable(fmt::format("{}: {}", folder.machine, answer.substr(1)));
   return answer.erase(0, 1);
 }
@@ -65,10 +63,11 @@ std::uint64_t shelve(const fs::path& folder, const fs::path& place) {
   return bytes;
 }
 
-ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder)
+ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder, Inspect inspect)
     : connection_(connection),
       requests_(connection.listen(shelf_subject(machine))),
-      folder_(std::move(folder)) {}
+      folder_(std::move(folder)),
+      inspect_(std::move(inspect)) {}
 
 void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
   const std::optional<Message> request = requests_.next(patience);
@@ -96,6 +95,7 @@ std::string ShelfKeeper::answer(const Json& request) const {
     if (!input && !input.eof()) throw std::system_error(errno, std::generic_category(), file);
     return piece;
   }
+  if (request.contains("question")) return inspect_(folder, request["question"]);
   if (request.contains("clear")) return std::to_string(on_shelf ? fs::remove_all(folder) : 0);
   Json sizes = Json::object();
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
@@ -103,6 +103,23 @@ std::string ShelfKeeper::answer(const Json& request) const {
       sizes[entry.path().lexically_relative(folder).string()] = entry.file_size(gone);
   }
   return cbor_of(sizes);
+}
+
+void ShelfSweeper::sweep() {
+  std::map<std::string, std::optional<std::set<std::string>>> notes;  // by job
+  std::error_code gone;
+  for (const fs::path& folder : fs::directory_iterator(shelf_, gone)) {
+    const std::string name = folder.filename();
+    const std::string path = fs::path(kShelf) / name;
+    const std::string job = name.substr(0, name.find('-'));
+    if (!is_name(job) || wanted_.contains(path)) continue;
+    const auto [note, is_new] = notes.try_emplace(job);
+    auto& wanted = note->second;
+    if (is_new) wanted = parse_as<std::set<std::string>>(store_.note(job, kWantedNote).text);
+    if (!wanted) continue;
+    wanted_.merge(*wanted);
+    if (!wanted_.contains(path)) fs::remove_all(folder, gone);
+  }
 }
 
 std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from) {
@@ -122,6 +139,14 @@ void fetch_file(Connection& connection, const RemoteFolder& from, const std::str
   }
   vehicle::sync_to_disk(copy);
   for (fs::path folder = copy; folder != to_folder;) vehicle::sync_to_disk(folder = folder.parent_path());
+}
+
+std::string inspect(Connection& connection, const RemoteFolder& folder, const std::string& question) {
+  return ask_keeper(connection, folder, {{"question", question}});
+}
+
+void release_shelves(Connection& connection, const std::string& job, const std::set<std::string>& wanted) {
+  insist(kLongestElection, [&] { Store(connection).put_note(job, kWantedNote, text_of(wanted)); });
 }
 
 void clear_from_shelf(Connection& connection, const RemoteFolder& folder) {

@@ -30,7 +30,7 @@ Json describe_job(Store& store, const Posting& posting, const std::vector<Heartb
 
 Json survey(const Settings& settings) {
   const Credentials credentials = make_credentials(settings);
-  const Answers answers = greet_servers(settings, credentials);
+  const Answers answers = insist(kFirstContact, [&] { return greet_servers(settings, credentials); });
   Connection connection(settings, credentials);
   Roster roster(connection);
   std::this_thread::sleep_for(1.5 * kHeartbeatPeriod);
@@ -42,12 +42,13 @@ Json survey(const Settings& settings) {
     found["servers"].push_back({{"name", server}, {"state", kStates.at(static_cast<std::size_t>(answer))}});
   try {
     // A leader that has just lost the others still answers for some seconds.
-    const auto up =
-        std::ranges::count_if(answers, [](const auto& one) { return one.second == Answer::accepts; });
-    if (2 * up <= std::ssize(answers)) throw Unavailable("the servers that answer are no quorum");
-    Store store(connection);
-    for (const Posting& posting : store.postings())
-      found["jobs"].push_back(describe_job(store, posting, machines));
+    require_quorum(answers);
+    found["jobs"] = insist(kLongestElection, [&] {
+      Store store(connection);
+      Json jobs = Json::array();
+      for (const Posting& posting : store.postings()) jobs.push_back(describe_job(store, posting, machines));
+      return jobs;
+    });
   } catch (const Unavailable& error) {
     found["trouble"] = error.what();
   }
@@ -81,13 +82,13 @@ void print_survey(const Json& survey) {
 std::string cancel(const Settings& settings, const std::string& prefix) {
   Connection connection(settings, make_credentials(settings));
   Store store(connection);
-  std::vector<Posting> postings = store.postings();
+  std::vector<Posting> postings = insist(kLongestElection, [&] { return store.postings(); });
   std::erase_if(postings, [&](const Posting& posting) { return !posting.id.starts_with(prefix); });
   if (postings.size() != 1) {
     throw vehicle::InputError(fmt::format("{} job begins with {:?}; `kestrel pool status` lists them",
                                           postings.empty() ? "no" : "more than one", prefix));
   }
-  store.stop(postings[0], "cancelled");
+  insist(kLongestElection, [&] { store.stop(postings[0], "cancelled"); });
   return postings[0].id;
 }
 

@@ -26,6 +26,7 @@ std::vector<std::string> parts_of(const std::string& job, const File& file) {
 std::string outcome_subject(const std::string& job, const auto& item) {
   return fmt::format("kept.{}.outcome.{}", job, item);
 }
+std::string removal_subject(const Posting& posting) { return fmt::format("kept.{}.removed", posting.id); }
 std::string tries_subject(const std::string& job, std::uint64_t item) {
   return fmt::format("kept.{}.tries.{}", job, item);
 }
@@ -74,8 +75,13 @@ void Store::stop(Posting posting, const std::string& why) {
 
 void Store::remove(const Posting& posting) {
   engine_.purge(kKept, fmt::format("kept.{}.>", posting.id));
+  engine_.put(removal_subject(posting), "yes");
   engine_.purge(kJobs, "jobs." + posting.id);
   if (!posting.queue.empty()) close_queue(posting);
+}
+
+bool Store::was_removed(const Posting& posting) {
+  return engine_.get(kKept, removal_subject(posting)).sequence != 0;
 }
 
 void Store::put_files(const std::string& job, std::span<const File> files,
@@ -105,6 +111,7 @@ std::string Store::get_file(const std::string& job, const File& file,
 }
 
 void Store::open_queue(const Posting& posting) {
+  engine_.purge(kKept, removal_subject(posting));
   engine_.add_consumer(kWork, posting.queue, task_subject(posting, "*"), kLease, kLongestKept);
 }
 
@@ -136,8 +143,16 @@ bool Store::has_outcome(const std::string& job, std::uint64_t item) {
 }
 
 std::vector<std::uint64_t> Store::items_with_outcomes(const std::string& job) {
+  return items_among(outcome_subject(job, "*"));
+}
+
+std::vector<std::uint64_t> Store::items_with_notes(const std::string& job, const std::string& kind) {
+  return items_among(note_subject(job, kind + ".*"));
+}
+
+std::vector<std::uint64_t> Store::items_among(const std::string& subjects) {
   std::vector<std::uint64_t> items;
-  for (const std::string& subject : engine_.list(kKept, outcome_subject(job, "*")))
+  for (const std::string& subject : engine_.list(kKept, subjects))
     items.push_back(std::stoull(subject.substr(subject.rfind('.') + 1)));
   return items;
 }

@@ -25,6 +25,7 @@ constexpr auto kShortTask = 1s;
 constexpr auto kEmptyQueuePause = 200ms;
 // For each core. Taking standing tasks at this pace spreads them over the machines by their cores.
 constexpr auto kStandingPause = 600ms;
+constexpr auto kLongestForgotten = 1h;
 constexpr std::uintmax_t kLeastFreeBytes = 256 << 20;
 
 // The worker lets go of a task, through no fault of the task's.
@@ -65,7 +66,7 @@ class Worker {
     std::vector<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
     threads.emplace_back([this] {
-      for (ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder); !stopping_;)
+      for (ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder, options_.inspect); !stopping_;)
         keeper.answer_one(200ms);
     });
     int lanes = 0;
@@ -112,11 +113,27 @@ class Worker {
 
   void follow_postings() {
     Subscription changes = store_.new_postings();
-    while (!stopping_) {
+    for (ShelfSweeper sweeper(store_, options_.folder); !stopping_;) {
       if (options_.replicas != 0) attempt([&] { store_.create_if_absent(options_.replicas); });
-      const bool answered = attempt([&] { adopt(store_.postings()); });
+      const bool answered = attempt([&] { adopt(with_forgotten(store_.postings())); });
+      if (answered) attempt([&] { sweeper.sweep(); });
       changes.next(answered ? 1000ms : 200ms);
     }
+  }
+
+  // A task may have run for days, and its submitter will post the job again.
+  std::vector<Posting> with_forgotten(std::vector<Posting> postings) {
+    const Clock::time_point now = Clock::now();
+    for (const Posting& posting : postings) last_posted_[posting.id] = {posting, now};
+    const Heartbeat own = heartbeat();
+    std::erase_if(last_posted_, [&](const auto& one) {
+      const auto& [posting, seen] = one.second;
+      return seen != now && (!own.tasks.contains(posting.id) || now - seen > kLongestForgotten ||
+                             store_.was_removed(posting));
+    });
+    postings.clear();
+    for (const auto& [id, one] : last_posted_) postings.push_back(one.first);
+    return postings;
   }
 
   void adopt(const std::vector<Posting>& postings) {
@@ -177,8 +194,9 @@ class Worker {
       job->was_empty = !task;
       job->next_fetch = Clock::now() + (task ? 0ms : kEmptyQueuePause);
       if (task && posting.standing != 0) job->next_fetch += kStandingPause / options_.cores;
-      if (task && posting.standing != 0 && heartbeat_.tasks[posting.id].contains(task->item)) {
-        message->give_back();
+      if (task && heartbeat_.tasks[posting.id].contains(task->item)) {
+        // Either it is a standby, which is for another machine, or only its lease has lapsed.
+        if (posting.standing != 0) message->give_back();
       } else if (task) {
         task->again |= message->redelivered();
         const auto held = heartbeat_.tasks[posting.id].insert(task->item);
@@ -219,7 +237,7 @@ class Worker {
       renewed = Clock::now();
       if (connection_.connected()) message.still_working();
     };
-    const auto insist = [&](const auto& call) {
+    const auto persist = [&](const auto& call) {
       for (; !attempt(call); std::this_thread::sleep_for(100ms)) keep_lease();
     };
     std::optional<Tries> earlier;  // once this try has been noted after them
@@ -235,23 +253,23 @@ class Worker {
       // A first try is not noted, which saves nearly all tasks two round trips.
       if (task.again) {
         bool finished = false;
-        insist([&] { finished = store_.has_outcome(id, task.item); });
+        persist([&] { finished = store_.has_outcome(id, task.item); });
         if (finished) return message.acknowledge();
-        insist([&] { outcome.tries = store_.tries(id, task.item); });
+        persist([&] { outcome.tries = store_.tries(id, task.item); });
         if (outcome.tries.size() < kMostRetries) {
           // A task that kills its worker must not take the same others with it each time.
           if (!outcome.tries.empty() && posting.standing == 0) alone.emplace(suspects_, keep_lease);
           earlier = std::exchange(outcome.tries, {});
-          insist([&] { note_try("the worker died or was cut off"); });
+          persist([&] { note_try("the worker died or was cut off"); });
         }
       }
       if (outcome.tries.empty()) {
         outcome.result = posting.standing != 0 ? job.copy.perform(task, keep_lease)
                                                : perform_on_a_core(job, task, keep_lease);
-        if (outcome.result.is_null()) return earlier ? insist([&] { note_try(""); }) : void();
+        if (outcome.result.is_null()) return earlier ? persist([&] { note_try(""); }) : void();
         ++finished_;
       }
-      insist([&] { store_.put_outcome(id, outcome); });
+      persist([&] { store_.put_outcome(id, outcome); });
       return message.acknowledge();
     } catch (const RunnerFailed& error) {
       failure = error.what();
@@ -292,6 +310,7 @@ class Worker {
   Turn::Limit cores_;
   Turn::Limit suspects_;
   std::atomic<std::uint64_t> finished_ = 0;
+  std::map<std::string, std::pair<Posting, Clock::time_point>> last_posted_;  // by job, for one thread
 
   std::mutex mutex_;  // for the rest, and for each Assignment but its copy
   std::condition_variable changed_;

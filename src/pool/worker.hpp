@@ -4,13 +4,14 @@
 #include <atomic>
 #include <filesystem>
 
-#include "pool/connection.hpp"
+#include "pool/shelf.hpp"
 
 namespace kestrel::pool {
 
 struct WorkerOptions {
   std::filesystem::path folder;  // absolute
   int cores = 1;
+  Inspect inspect{};
   int replicas = 0;  // if it is this machine that creates the streams: the number of servers
 };
 

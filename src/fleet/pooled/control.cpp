@@ -1,7 +1,9 @@
 #include "fleet/pooled/control.hpp"
 
+#include <future>
 #include <thread>
 
+#include "fleet/injection.hpp"
 #include "record/chunk_file.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/run_folder.hpp"
@@ -39,6 +41,13 @@ std::vector<Beacon> Control::copies_of(std::uint64_t item) {
   return copies;
 }
 
+// Before it is shown, since the engine may forget it.
+void Control::save_failure(std::uint64_t item, const std::string& failure) {
+  if (failure.empty() || !failures_saved_.insert(item).second || !is_on_pool(folder_)) return;
+  OpenLogbook logbook(folder_, item);
+  if (std::exchange(logbook.failure, failure).empty()) logbook.save();
+}
+
 std::map<std::uint64_t, Line> Control::in_flight() {
   std::map<std::uint64_t, Line> lines;
   copies_of(0);
@@ -49,6 +58,9 @@ std::map<std::uint64_t, Line> Control::in_flight() {
     line.machine = copies[0].folder.machine;
     if (!copies[0].owner && line.under_way())
       line.troubles = {copies[0].caught_up ? "taking over" : "being replayed"};
+    const std::string& failure = copies[0].deed.checkpoint.failure;
+    save_failure(item, failure);
+    if (!failure.empty() && !line.failed()) line.troubles.push_back("earlier " + failure);
     if (!charter_.standby) continue;
     if (copies.size() > 1 && copies[1].diverged) {
       line.troubles.emplace_back("its standby gave another history");
@@ -89,6 +101,8 @@ std::vector<Line> Control::call_roll() {
     store.read_outcomes(charter_.job, items, [&](std::string_view text) {
       const pool::Outcome outcome = Json::parse(text);
       const bool whole = outcome.result.contains("summary") && !outcome.result["summary"].is_null();
+      if (whole && outcome.result["injections"] == read_logbook(folder_, outcome.item).journal.size())
+        save_failure(outcome.item, outcome.result.get<Landing>().last.failure);
       lines.at(outcome.item) = whole ? finished_line(outcome.item, outcome.result["summary"])
                                      : Line{outcome.item, State::no_result};
     });
@@ -96,35 +110,99 @@ std::vector<Line> Control::call_roll() {
   return lines;
 }
 
-std::string Control::inject(std::uint64_t item, const std::string& fault) const {
-  const auto ask_owner = [&](const Request& request) {
-    std::string text;
-    pool::attempt([&] {
-      text = client_->connection().request(owner_subject(charter_.job, item), pool::text_of(request));
+std::set<std::uint64_t> Control::begun() const {
+  try {
+    const std::vector<std::uint64_t> items = pool::insist(2 * pool::kLongestElection, [&] {
+      return pool::Store(client_->connection()).items_with_notes(charter_.job, kDeedNotes);
     });
-    return pool::parse_as<Answer>(text);
-  };
-  // Long enough for a standby to take over.
-  for (const Clock::time_point end = Clock::now() + 30s; Clock::now() < end;
-       std::this_thread::sleep_for(200ms)) {
-    OpenLogbook logbook(folder_, item);
-    if (logbook.landing) throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
-    const std::optional<Answer> held = ask_owner({logbook.journal, fault});
-    if (!held) continue;
-    if (held->refused) throw InputError(fmt::format("{}: {}", folder_name(item), held->text));
-    logbook.journal.push_back({held->at_ns, fault});
-    logbook.save();
-    // If this fails, the fleet's own command makes up for it.
-    pool::attempt([&] {
+    std::set<std::uint64_t> all(items.begin(), items.end());
+    for (const auto& [item, deed] : read_deeds(folder_)) all.insert(item);
+    return all;
+  } catch (const pool::Unavailable& error) {
+    throw InputError(error.what());
+  }
+}
+
+std::optional<Answer> Control::ask_owner(std::uint64_t item, const Request& request) const {
+  std::string text;
+  pool::attempt([&] {
+    text = client_->connection().request(owner_subject(charter_.job, item), pool::text_of(request));
+  });
+  return pool::parse_as<Answer>(text);
+}
+
+std::string Control::inject(std::uint64_t item, const std::string& fault) const {
+  try {
+    // Long enough for an election, and then for a standby to take over.
+    return pool::insist(2 * pool::kLongestElection, [&] {
+      OpenLogbook logbook(folder_, item);
+      if (logbook.landing)
+        throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
+      const std::optional<Answer> held = ask_owner(item, {logbook.journal, fault});
+      if (!held) throw pool::Unavailable("it is cut off or being replayed, or the pool has no quorum");
+      if (held->refused) throw InputError(fmt::format("{}: {}", folder_name(item), held->text));
+      return add_to_journal(item, logbook, {held->at_ns, fault});
+    });
+  } catch (const pool::Unavailable& error) {
+    throw InputError(fmt::format("{} was not {}: {}", folder_name(item),
+                                 fault == kStop ? "stopped" : "injected", error.what()));
+  }
+}
+
+std::string Control::add_to_journal(std::uint64_t item, OpenLogbook& logbook,
+                                    const Injection& injection) const {
+  logbook.journal.push_back(injection);
+  logbook.save();
+  // A standby that took over without it would have to start again. If this fails, the fleet's own command
+  // makes up for it.
+  std::optional<Answer> applied;
+  pool::attempt([&] {
+    pool::insist(pool::kLongestElection, [&] {
+      if (!applied) applied = ask_owner(item, {logbook.journal});
       pool::Store(client_->connection())
           .put_note(charter_.job, journal_note(item), pool::text_of(logbook.journal));
     });
-    if (const std::optional<Answer> applied = ask_owner({logbook.journal})) return applied->text;
-    return fmt::format("journalled at {:.3f} s; its machine did not answer, so a replay may have to apply it",
-                       Seconds(Nanos{held->at_ns}).count());
+  });
+  if (applied) return applied->text;
+  return fmt::format("journalled at {:.3f} s; its machine did not answer, so a replay may have to apply it",
+                     Seconds(Nanos{injection.at_ns}).count());
+}
+
+bool Control::stop() {
+  const std::vector<Line> lines = call_roll();
+  const std::set<std::uint64_t> flown = begun();
+  std::vector<std::uint64_t> flying;
+  // Those that wait come first, or they would take off on the cores that the others leave.
+  for (const Line& line : lines) {
+    if (line.state == State::finished || line.state == State::no_result) continue;
+    OpenLogbook logbook(folder_, line.item);
+    if (logbook.landing || logbook.is_stopped()) continue;
+    if (flown.contains(line.item) || !logbook.journal.empty()) {
+      flying.push_back(line.item);
+    } else {
+      add_to_journal(line.item, logbook, {0, kStop});
+      fmt::print("{}: stopped at its start\n", folder_name(line.item));
+    }
   }
-  throw InputError(fmt::format(
-      "{} was not injected: it is cut off or being replayed, or the pool has no quorum", folder_name(item)));
+  std::map<std::uint64_t, std::future<std::string>> answers;
+  for (const std::uint64_t item : flying)
+    answers[item] = std::async(std::launch::async, &Control::inject, this, item, kStop);
+  return print_answers(answers);
+}
+
+std::optional<pool::RemoteFolder> Control::folder_of(std::uint64_t item) {
+  if (const std::optional<Landing> landing = read_logbook(folder_, item).landing)
+    return landing->lost.empty() && !is_home(item) ? std::optional(landing->folder) : std::nullopt;
+  const std::vector<Beacon> copies = copies_of(item);
+  return !copies.empty() && copies[0].line.under_way() ? std::optional(copies[0].folder) : std::nullopt;
+}
+
+std::string Control::inspect(const pool::RemoteFolder& folder, const std::string& question) const {
+  try {
+    return pool::inspect(client_->connection(), folder, question);
+  } catch (const pool::Unavailable& error) {
+    throw InputError(error.what());
+  }
 }
 
 // The record comes first. The disks of a flying vehicle then hold at least what it says that they do.
@@ -164,24 +242,32 @@ void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) con
 
 fs::path Control::fetch(std::uint64_t item) {
   const std::string name = folder_name(item);
+  std::string advice;
   try {
     if (const OpenLogbook logbook(folder_, item); logbook.landing) {
       if (!logbook.landing->lost.empty())
         throw InputError(fmt::format("{} is lost: {}", name, logbook.landing->lost));
       if (is_home(item)) return folder_ / name;
+      if (!logbook.landing->remake.empty()) advice = ". This makes it again: " + logbook.landing->remake;
       bring_home(item, logbook.landing->folder);
       pool::attempt([&] { pool::clear_from_shelf(client_->connection(), logbook.landing->folder); });
       return folder_ / name;
     }
     listen_long_enough();
-    const std::vector<Beacon> copies = copies_of(item);
-    if (copies.empty() || !copies[0].line.under_way())
+    const pool::RemoteFolder from = pool::insist(pool::kLongestElection, [&] {
+      if (const std::optional<pool::RemoteFolder> found = folder_of(item)) return *found;
+      pool::Store store(client_->connection());
+      const std::optional<pool::Posting> posting = store.posting(charter_.job);
+      if (posting && posting->stopped.empty() && !store.has_outcome(charter_.job, item) &&
+          store.note(charter_.job, deed_note(item)).sequence != 0)
+        throw pool::Unavailable("its machine is not heard");
       throw InputError(
           fmt::format("{} is not flying; if it has ended, the fleet's own command collects it", name));
-    copy_run(copies[0].folder, papers_in(folder_) / "so-far" / name);
+    });
+    copy_run(from, papers_in(folder_) / "so-far" / name);
     return papers_in(folder_) / "so-far" / name;
   } catch (const pool::Unavailable& error) {
-    throw InputError(fmt::format("{} cannot be fetched: {}", name, error.what()));
+    throw InputError(fmt::format("{} cannot be fetched: {}{}", name, error.what(), advice));
   }
 }
 

@@ -20,6 +20,16 @@ class Control {
   // Returns what came of it, once it is in the journal. Threads may call this at once.
   [[nodiscard]] std::string inject(std::uint64_t item, const std::string& fault) const;
 
+  // Ends every vehicle where it is, as if its duration were over. Returns whether all took the order.
+  bool stop();
+  // Those that have taken off, whether or not they can be heard just now.
+  [[nodiscard]] std::set<std::uint64_t> begun() const;
+
+  // Where a vehicle is, unless it is at home or unheard.
+  std::optional<pool::RemoteFolder> folder_of(std::uint64_t item);
+  // See pool::Inspect. Threads may call this at once.
+  [[nodiscard]] std::string inspect(const pool::RemoteFolder& folder, const std::string& question) const;
+
   // Moves a finished vehicle's folder into the fleet's, or copies what a flying one has so far. Returns where
   // it is.
   std::filesystem::path fetch(std::uint64_t item);
@@ -36,11 +46,15 @@ class Control {
   void listen_long_enough();
   // Its copies, with the one that speaks for it first.
   std::vector<Beacon> copies_of(std::uint64_t item);
+  void save_failure(std::uint64_t item, const std::string& failure);
+  [[nodiscard]] std::optional<Answer> ask_owner(std::uint64_t item, const Request& request) const;
+  std::string add_to_journal(std::uint64_t item, OpenLogbook& logbook, const Injection& injection) const;
   void copy_run(const pool::RemoteFolder& from, const std::filesystem::path& to) const;
 
   std::filesystem::path folder_;
   Charter charter_;
   std::shared_ptr<pool::Client> client_;
+  std::set<std::uint64_t> failures_saved_;
   pool::Subscription beacons_;
   pool::Clock::time_point listening_since_ = pool::Clock::now();
   std::map<std::uint64_t, std::map<std::string, std::pair<Beacon, pool::Clock::time_point>>>

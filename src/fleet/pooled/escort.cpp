@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <csignal>
+#include <cstring>
+
 #include "sim/console.hpp"
 #include "vehicle/scenario_file.hpp"
 
@@ -9,6 +12,12 @@ namespace kestrel::fleet::pooled {
 
 using namespace std::chrono_literals;
 using pool::Clock;
+
+bool is_kill(std::string_view cause, std::string_view error) {
+  return cause == "signal" &&
+         std::ranges::any_of(std::array{SIGKILL, SIGTERM, SIGINT, SIGHUP},
+                             [&](int signal) { return error.starts_with(::strsignal(signal)); });
+}
 
 void Escort::tap(const record::Attempt& attempt) {
   const std::array<std::int64_t, 2> head{attempt.start.count(), attempt.frame.id};
@@ -27,9 +36,10 @@ bool Escort::visit(sim::Simulation& simulation) {
   // Nodes may report events late and in any order, which is no part of the history.
   while (!event_digests_.empty() && event_digests_.begin()->first + 500ms <= simulation.elapsed())
     digest_ += event_digests_.extract(event_digests_.begin()).mapped();
-  const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_};
   // No other copy could reach a checkpoint that comes after a disturbance.
   const bool sound = !may_be_disturbed(simulation);
+  if (sound) note_failure(simulation);
+  const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_, failure_};
   if (sound) news_.reached = here;
   for (auto patience = 0ms;; patience = kNewsPeriod) {
     for (; const auto message = channel_.receive(patience); patience = 0ms)
@@ -40,10 +50,13 @@ bool Escort::visit(sim::Simulation& simulation) {
       next_news_ = Clock::now() + kNewsPeriod;
       tell();
     }
-    const bool may_go_on = orders_.owner || here.at_ns < orders_.horizon.at_ns || !sound;
-    if (may_go_on && Clock::now() >= held_until_)
-      return orders_.owner && news_.applied == orders_.request.journal.size();
+    // The deed may have come before the journal.
+    const bool knows_the_way = orders_.request.journal.size() >= orders_.horizon.injections;
+    const bool may_go_on = orders_.owner || (here.at_ns < orders_.horizon.at_ns && knows_the_way) || !sound;
+    if (may_go_on && Clock::now() >= held_until_) break;
   }
+  last_visit_ = simulation.elapsed();
+  return orders_.owner && news_.applied == orders_.request.journal.size();
 }
 
 void Escort::obey(const Orders& orders, sim::Simulation& simulation) {
@@ -60,8 +73,13 @@ void Escort::apply_journal(sim::Simulation& simulation) {
   const Journal& journal = orders_.request.journal;
   while (news_.applied < journal.size() && Nanos{journal[news_.applied].at_ns} <= simulation.elapsed()) {
     const Injection& injection = journal[news_.applied++];
-    if (Nanos{injection.at_ns} < simulation.elapsed()) give_up(News::Setback::missed_injection);
-    last_effect_ = sim::inject_by_hand(simulation, vehicle::parse_fault(injection.fault, vehicle_));
+    if (Nanos{injection.at_ns} <= last_visit_) give_up(News::Setback::missed_injection);
+    if (injection.fault == kStop) {
+      simulation.wind_up();
+      last_effect_ = fmt::format("stopped at {:.3f} s", Seconds(simulation.duration()).count());
+    } else {
+      last_effect_ = sim::inject_by_hand(simulation, vehicle::parse_fault(injection.fault, job_.vehicle));
+    }
     held_until_ = {};
     tell();
   }
@@ -70,11 +88,11 @@ void Escort::apply_journal(sim::Simulation& simulation) {
 // If the injection is journalled later than this, it costs a replay.
 Answer Escort::hold_for(const std::string& fault, const sim::Simulation& simulation) {
   try {
-    simulation.require_time_for(vehicle::parse_fault(fault, vehicle_));
+    if (fault != kStop) simulation.require_time_for(vehicle::parse_fault(fault, job_.vehicle));
   } catch (const vehicle::InputError& error) {
     return {0, error.what(), true};
   }
-  held_until_ = Clock::now() + 10s;
+  held_until_ = Clock::now() + 2 * pool::kLongestElection;
   return {simulation.elapsed().count()};
 }
 
@@ -88,12 +106,27 @@ void Escort::compare(const Checkpoint& here) {
   }
 }
 
+// It has the program's words, since the record may be lost with this machine.
+void Escort::note_failure(const sim::Simulation& simulation) {
+  const std::pair failed(progress_.broken.load(), progress_.program_failed.load());
+  if (std::exchange(failed_, failed) == failed) return;
+  failure_ = running_line(0, job_, progress_).verdict();
+  if (failed.second) failure_ += ": " + simulation.program_failures().at(0).text();
+  next_news_ = {};
+}
+
 // A program that fails by itself looks the same at first, and does so in every copy.
 bool Escort::may_be_disturbed(const sim::Simulation& simulation) {
+  const std::size_t failures = simulation.count_program_failures();
+  if (!bears_disturbance_ && std::exchange(program_failures_seen_, failures) != failures) {
+    for (const record::ProgramFailure& failure : simulation.program_failures()) {
+      if (is_kill(failure.cause, failure.error)) give_up(News::Setback::disturbed);
+    }
+  }
   const std::vector<sim::Intrusion>& intrusions = simulation.intrusions();
   for (; !bears_disturbance_ && intrusions_explained_ < intrusions.size(); ++intrusions_explained_) {
     const sim::Intrusion& one = intrusions[intrusions_explained_];
-    if (one.mishap_in_life && !one.recurs(vehicle_, simulation.program_failures())) {
+    if (one.mishap_in_life && !one.recurs(job_.vehicle, simulation.program_failures())) {
       if (!unexplained_since_) unexplained_since_ = Clock::now();
       if (Clock::now() - *unexplained_since_ > 1s) give_up(News::Setback::disturbed);
       return true;

@@ -27,11 +27,14 @@ struct News {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer)
 
+// Whether a program's failure is a signal that one process sends another. A plant is blamed even for those.
+bool is_kill(std::string_view cause, std::string_view error);
+
 class Escort {
  public:
-  // Unless it `bears_disturbance`, a node that is killed or stopped from outside is a setback.
-  Escort(link::Channel& channel, const vehicle::Vehicle& vehicle, bool bears_disturbance)
-      : channel_(channel), vehicle_(vehicle), bears_disturbance_(bears_disturbance) {}
+  // Unless it `bears_disturbance`, a node or plant that is killed or stopped from outside is a setback.
+  Escort(link::Channel& channel, const sim::Job& job, const sim::Progress& progress, bool bears_disturbance)
+      : channel_(channel), job_(job), progress_(progress), bears_disturbance_(bears_disturbance) {}
 
   void tap(const record::Attempt& attempt);
   void note(const record::Event& event);
@@ -43,12 +46,14 @@ class Escort {
   void apply_journal(sim::Simulation& simulation);
   Answer hold_for(const std::string& fault, const sim::Simulation& simulation);
   void compare(const Checkpoint& here);
+  void note_failure(const sim::Simulation& simulation);
   bool may_be_disturbed(const sim::Simulation& simulation);
   void tell(const std::string& reply_to = "", const Answer& answer = {});
   [[noreturn]] void give_up(News::Setback setback);
 
   link::Channel& channel_;
-  const vehicle::Vehicle& vehicle_;
+  const sim::Job& job_;
+  const sim::Progress& progress_;
   bool bears_disturbance_;
   Orders orders_;
   News news_;
@@ -57,6 +62,10 @@ class Escort {
   std::map<Tenths, std::uint64_t> event_digests_;  // by time, until they join `digest_`
   std::map<std::int64_t, Checkpoint> to_compare_;  // by time
   std::string last_effect_;
+  Nanos last_visit_{-1};
+  std::pair<std::uint32_t, bool> failed_{};  // the promises, and any program
+  std::string failure_;
+  std::size_t program_failures_seen_ = 0;
   std::size_t intrusions_explained_ = 0;
   std::optional<pool::Clock::time_point> unexplained_since_;
   pool::Clock::time_point held_until_;

@@ -16,11 +16,13 @@ class Ownership {
   // Never waits, so a vehicle flies on while the pool cannot be reached. Returns whether anything may have
   // changed.
   bool poll(bool may_take_over);
-  // As the owner.
-  void advance(const Checkpoint& checkpoint) { horizon_ = checkpoint; }
-  // Whether it has written the deed, and read the journal, since then. If not, it hurries to.
-  bool confirm_since(pool::Clock::time_point time);
-  void resign() { owner_ = false; }
+  // For a while, a deed that stands still is given longer before it is taken.
+  void be_patient() { patient_since_ = pool::Clock::now(); }
+  // As the owner. A failure or the end is written at once.
+  void advance(const Checkpoint& checkpoint, bool ended = false);
+  // Whether it has written the vehicle's end in the deed, and then read the journal.
+  [[nodiscard]] bool has_confirmed_end() const { return owner_ && deed_.ended && renewed_ >= wanted_since_; }
+  void resign() { owner_ = ended_ = false; }
   void learn(const Journal& journal) {
     if (journal.size() > journal_.size()) journal_ = journal;
   }
@@ -36,6 +38,7 @@ class Ownership {
   }
   [[nodiscard]] bool has_landed_elsewhere() const { return landed_; }
   [[nodiscard]] const Checkpoint& horizon() const { return horizon_; }
+  [[nodiscard]] const Deed& deed() const { return deed_; }
   [[nodiscard]] const Journal& journal() const { return journal_; }
 
  private:
@@ -55,13 +58,16 @@ class Ownership {
   bool owner_ = false;
   bool vacant_ = false;  // the deed is this copy's already, or there is none
   bool landed_ = false;
-  Checkpoint horizon_;
+  bool ended_ = false;
+  Deed deed_;
+  Checkpoint horizon_;  // the deed's, or what its owner will write next
   Journal journal_;
   std::uint64_t sequence_ = 0;
   int times_unchanged_ = 0;
   pool::Clock::time_point asked_;
   pool::Clock::time_point renewed_;
   pool::Clock::time_point wanted_since_;
+  pool::Clock::time_point patient_since_;
   std::future<Findings> findings_;  // last, since its thread uses the rest
 };
 

@@ -60,7 +60,8 @@ Logbook read_logbook(const fs::path& folder, std::uint64_t item) {
   if (!fs::exists(logbook_file(folder, item))) return {};
   return read_paper(logbook_file(folder, item), [](const Json& paper) {
     return Logbook{paper.at("journal").get<Journal>(),
-                   paper.contains("landing") ? std::optional(paper["landing"].get<Landing>()) : std::nullopt};
+                   paper.contains("landing") ? std::optional(paper["landing"].get<Landing>()) : std::nullopt,
+                   paper.value("failure", "")};
   });
 }
 
@@ -71,7 +72,7 @@ OpenLogbook::OpenLogbook(const fs::path& folder, std::uint64_t item)
 }
 
 void OpenLogbook::save() const {
-  Json paper{{"journal", journal}};
+  Json paper{{"journal", journal}, {"failure", failure}};
   if (landing) paper["landing"] = *landing;
   write_paper(file_, paper);
 }

@@ -31,6 +31,9 @@ void write_deeds(const std::filesystem::path& folder, const Deeds& deeds);
 struct Logbook {
   Journal journal;
   std::optional<Landing> landing;
+  std::string failure{};  // once any command has shown one
+
+  [[nodiscard]] bool is_stopped() const { return std::ranges::count(journal, kStop, &Injection::fault) != 0; }
 };
 
 // Throws InputError if it is damaged.

@@ -76,29 +76,46 @@ def test_a_job_outlives_its_submitter_and_a_cancellation_and_no_seed_runs_twice(
     pool = make_pool()
     pool.servers[0].start()
     rig = Rig(pool, 7)
-    rig.hold(3, 6)
+    held = set(range(1, 8))
+
+    def let_finish(count):
+        """In whichever order they come. Gives the seed that begins next."""
+        while True:
+            (seed,) = eventually(lambda: list(filter(rig.machines_of, held)), "another seed", 300)
+            if len(held) == 7 - count:
+                return seed
+            held.remove(seed)
+            rig.hold(*held)
+
+    rig.hold(*held)
     submit = rig.submit()
-    rig.await_start(3)
+    let_finish(2)
     submit.kill()
-    rig.hold(6)
-    rig.await_start(6)
+    cancelled = let_finish(5)
     submit = rig.submit(name="second")
-    eventually(lambda: len(items_done(rig.out)) == 5, "what was done meanwhile")
-    (job,) = pool.status()["jobs"]
-    assert (job["state"], job["tasks"], job["tasks_left"]) == ("running", 7, 2)
+    eventually(lambda: len(items_done(rig.out)) == 5, "what was done meanwhile", 300)
+
+    def job_as_expected():
+        (job,) = pool.status()["jobs"]
+        return (job["state"], job["tasks"], job["tasks_left"]) == ("running", 7, 2) and job
+
+    job = eventually(job_as_expected, "the job runs, with two tasks left", 300)
     assert "no job begins with" in pool.kestrel("pool", "cancel", "z").stderr
     assert pool.kestrel("pool", "cancel", job["id"][:4]).returncode == 0
     submit.wait(2)
     assert f"job {job['id']} was cancelled" in submit.output()
-    eventually(lambda: pool.status()["machines"][0]["running"] == 0, "the task stops")
+    eventually(lambda: [one["running"] for one in pool.status()["machines"]] == [0], "the task stops", 300)
     assert re.search(f"{job['id']} +cancelled", pool.kestrel("pool", "status").stdout)
-    rig.hold(4)
+    rig.hold()
+    ledger = str(rig.out / "shard-1-of-1.jsonl")
+    rig.have(4, f"if len(open({ledger!r}).readlines()) == 8: (signs / f'hold-{{seed}}').touch()")
     submit = rig.submit(name="third")
-    rig.await_start(4, times=2)  # to shrink it
+    eventually(lambda: list(rig.signs.glob("hold-*")), "its failure is being shrunk", 300)
+    rig.have(4, "")
     submit.kill()
     rig.hold()
     rig.expect_one_machines_results(rig.submit(name="fourth"))
-    assert [len(rig.machines_of(seed)) for seed in (1, 2, 3, 5, 7)] == [1] * 5
+    assert {len(rig.machines_of(seed)) for seed in set(range(1, 8)) - {4, cancelled}} == {1}
     assert pool.status()["jobs"] == []
 
 
@@ -261,9 +278,15 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     (rig.folder / "common/gains").touch()
     for link, target in ("tank.py", "real/tank.py"), ("extra/tables", "../common"), ("extra/circle", "."):
         (rig.folder / link).symlink_to(target)
-    for seed in range(1, 5):
-        rig.have(seed, "open('extra/tables/gains'); open('extra/logs/today', 'w')")
-    submit = rig.submit()
-    submit.wait(2)
-    assert "give it to --send" in submit.output() and not (rig.out / "summary.json").exists()
+    needs = "open('extra/tables/gains'); open('extra/logs/today', 'w')"
+    for seeds, code, cause in (
+        ([1, 2, 3, 4], "assert os.path.exists('extra'); " + needs, "every run failed on the pool"),
+        ([2], needs, "seed-2: a program did not find extra/tables/gains"),
+    ):
+        for seed in range(1, 5):
+            rig.have(seed, code if seed in seeds else "")
+        submit = rig.submit(name=f"{len(seeds)}-need-it")
+        submit.wait(2)
+        assert cause in submit.output() and "give it to --send" in submit.output()
+        assert not (rig.out / "summary.json").exists()
     rig.expect_one_machines_results(rig.submit("--send", "extra", name="second"))

@@ -60,3 +60,23 @@ def test_the_loss_of_the_quorum_and_then_of_every_machine_costs_only_time(make_p
         machine.start()
     submit.wait(1)
     assert results_of(tmp_path / "pooled") == results_of(tmp_path / "alone")
+
+
+def test_a_server_keeps_its_files_unless_a_power_loss_may_have_torn_them(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start(cores=0)
+    in_use, stream = machine.folder / "server/in-use", machine.folder / "server/jetstream/$G/streams/KEPT"
+    for damage in lambda: in_use.write_text("an earlier boot"), lambda: os.truncate(stream / "meta.sum", 0):
+        submit = pool.submit("campaign", "--seeds", 1)
+        eventually(lambda: pool.status()["jobs"], "the job", 300)
+        submit.kill()
+        machine.join.process.terminate()
+        machine.join.wait(0)
+        assert not in_use.exists()
+        for _ in "after it was stopped", "after it was killed":
+            machine.start(cores=0)
+            assert pool.status()["jobs"]
+            machine.die(disk="kept")
+        damage()
+        machine.start(cores=0)
+        assert not pool.status()["jobs"]

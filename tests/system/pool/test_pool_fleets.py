@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 import signal
 
@@ -18,9 +19,11 @@ node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name 
 stream = [{name = "level", sender = "gauge", class = "control", bytes = 4, period_ms = 50}]
 """
 # While the file `slow` exists, the vehicle crawls after its first second, so no test races it to its end.
+# A copy that starts while the file `late` exists takes a quarter of an hour over that first second.
 GAUGE = """#!/usr/bin/python3
 import os, pathlib, time, kestrel
 slow = pathlib.Path({slow!r})
+late = slow.with_name("late").exists()
 class Gauge(kestrel.Application):
     ticks = 0
     def on_view(self, view):
@@ -33,6 +36,8 @@ class Gauge(kestrel.Application):
             self.node.submit("level", {payload})
         if self.ticks > 1000 and slow.exists():
             time.sleep(0.04)
+        if late:
+            time.sleep(1)
 kestrel.run(Gauge())
 """
 
@@ -57,6 +62,15 @@ class Fleet:
 
         return eventually(roll, "the vehicles are as wanted", 300)
 
+    def await_checkpoint(self, time_s):
+        deeds = self.out / "pool/deeds.json"
+        eventually(
+            lambda: deeds.exists()
+            and json.loads(deeds.read_text())[0][1]["checkpoint"]["at_ns"] > time_s * 1e9,
+            "a checkpoint",
+            300,
+        )
+
     def machine(self, name):
         return next(machine for machine in self.pool.machines if name.endswith(str(machine.folder)))
 
@@ -64,10 +78,11 @@ class Fleet:
         result = self.pool.kestrel("inject", self.out, "--vehicle", vehicle, *fault)
         assert result.returncode == 0, result.stderr
 
-    def expect_exact_histories(self, *injections):
+    def expect_exact_histories(self, *injections, status=0):
         """Each is what one machine gives for the same faults."""
         self.slow.unlink(missing_ok=True)
-        self.command.wait(0)
+        self.command.wait(status)
+        self.slow.with_name("late").unlink(missing_ok=True)
         eventually(lambda: not list(self.pool.folder.glob("m*/jobs/*")), "the workers' copies go", 300)
         for run, count in zip(summary_of(self.out)["runs"], injections, strict=True):
             assert run["replay"].count("kind =") == count and "inexact" not in run["replay"]
@@ -156,12 +171,15 @@ def test_a_standby_takes_over_without_starting_again(make_pool, fault):
     for machine in pool.servers:
         machine.start()
     fleet = Fleet(pool, "--vehicles", 1, "--realtime", "--standby")
+    fleet.await_checkpoint(1)
     (before,) = fleet.await_roll(lambda vehicle: is_flying(vehicle) and vehicle["standby"])
     owner, standby = fleet.machine(before["machine"]), fleet.machine(before["standby"])
     assert owner is not standby
     log_id = eventually(lambda: list(standby.folder.glob("jobs/*/scratch/*/id")), "the standby's run")[
         0
     ].read_text()
+    # Any copy that has caught up may rightly take over, even from the standby if that is held up for 5 s.
+    (pool.folder / "late").touch()
     fleet.inject(1, "crash", "node=leader", "restart_after_ms=100")
     owner.die() if fault == "death" else owner.link("down")
     fleet.await_roll(
@@ -187,21 +205,29 @@ def test_an_injection_outlives_every_disk_of_the_pool(make_pool):
 
 def test_a_large_folder_stays_on_its_machine_until_it_is_fetched(make_pool):
     pool = make_pool()
-    machine = pool.servers[0].start()
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine().start()
     payload = "open(os.environ['KESTREL_DIR'] + '/dump', 'a').truncate(257 << 20) and bytes(4)"
     fleet = Fleet(pool, "--vehicles", 1, payload=payload)
+    fleet.await_roll(is_flying)
+    for _ in range(9):  # too many for the summary's replay command
+        fleet.inject(1, "burst", "bus=a", "frames=1")
     fleet.slow.unlink()
     fleet.command.wait(0)
     assert "pool fetch" in fleet.command.output() and not (fleet.out / "vehicle-001").exists()
     assert "are on the pool" in pool.kestrel(*fleet.arguments, "--resume").stderr
     machine.die(disk="kept")
-    assert pool.kestrel("pool", "fetch", fleet.out).returncode == 2
+    refused = pool.kestrel("pool", "fetch", fleet.out)
+    assert refused.returncode == 2
+    assert pool.kestrel(*shlex.split(refused.stderr.partition("makes it again: kestrel")[2])).returncode == 0
     machine.start()
     fleet.await_roll(lambda vehicle: vehicle["state"] == "finished" and fleet.machine(vehicle["machine"]))
     assert pool.kestrel("pool", "fetch", fleet.out).returncode == 0
     assert (fleet.out / "vehicle-001/dump").stat().st_size == 257 << 20
     (fleet.out / "vehicle-001/dump").unlink()
     assert not list(machine.folder.glob("shelf/*")) and not (fleet.out / "pool").exists()
+    assert pool.kestrel("history", "replay").stdout.count('"burst"') == 9
+    assert pool.kestrel("diff", "replay", fleet.out / "vehicle-001").returncode == 0
     fleet.expect_exact_histories(0)
 
 
@@ -226,17 +252,27 @@ def test_such_a_vehicle_is_lost_even_if_the_pool_forgets_how_far_it_had_come(mak
     pool = make_pool()
     machine = pool.servers[0].start()
     fleet = Fleet(pool, "--vehicles", 1, payload="os.urandom(4)")
-    deeds = fleet.out / "pool/deeds.json"
-    eventually(
-        lambda: deeds.exists() and json.loads(deeds.read_text())[0][1]["checkpoint"]["at_ns"] > 1e8,
-        "a checkpoint",
-        300,
-    )
+    fleet.await_checkpoint(0.1)
     machine.die()
     fleet.slow.unlink()
     machine.start()
     fleet.command.wait(2)
     assert "vehicle-001: LOST" in fleet.command.output()
+
+
+def test_such_a_vehicle_flies_on_while_only_the_servers_forget_it(make_pool):
+    pool = make_pool()
+    server = pool.servers[0].start(cores=0)
+    pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime", payload="os.urandom(4)")
+    fleet.await_checkpoint(0.1)
+    fleet.command.kill(), server.die(), server.start(cores=0)
+    # Once the worker has run another job, it has seen that the fleet's is gone.
+    pool.status()
+    pool.submit("campaign", "--seeds", 1, "--no-shrink", "--out", "other", name="other").wait(0, 1)
+    fleet.command = pool.submit(*fleet.arguments, name="second")
+    fleet.slow.unlink()
+    fleet.command.wait(0)
 
 
 def fly_unfollowed(pool, payload):
@@ -274,6 +310,7 @@ def test_a_folder_arrives_whole_although_its_machine_has_torn_it_and_a_name_is_n
     fleet.command = pool.submit(*fleet.arguments, name="second")
     fleet.expect_exact_histories(0)
     assert (fleet.out / "vehicle-001" / name).read_text() == "high"
+    eventually(lambda: not list(machine.folder.glob("shelf/*")), "the spare folder goes", 300)
 
 
 def test_another_history_is_noticed_although_its_frames_are_the_same(make_pool, monkeypatch):
@@ -301,3 +338,75 @@ def test_machines_that_die_during_its_replays_do_not_get_a_vehicle_given_up(make
         fleet.await_roll(lambda vehicle: vehicle["time_s"] > 0.1)
     crawl.unlink()
     fleet.expect_exact_histories(0)
+
+
+@pytest.mark.parametrize("witness", ["command", "status"])
+def test_a_failure_that_was_shown_stands_although_its_machine_dies_at_once(make_pool, tmp_path, witness):
+    pool = make_pool()
+    server, machine = pool.servers[0].start(cores=0), pool.add_machine().start()
+    flaky = tmp_path / "flaky"
+    payload = f"bytes(4 // (not os.path.exists({str(flaky)!r})))"
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime", payload=payload)
+    fleet.await_roll(is_flying)
+    if witness == "status":
+        fleet.command.kill()
+        flaky.touch()
+        fleet.await_roll(lambda vehicle: vehicle["program_failed"])
+    else:
+        flaky.touch()
+        fleet.command.says("PROGRAM FAILED")
+    fleet.command.kill(), machine.die(), server.die()
+    server.start(cores=0)
+    flaky.unlink(), fleet.slow.unlink()
+    machine.start().join.says("joined")
+    if not (fleet.out / "summary.json").exists():  # or else this test was held up until the vehicle's end
+        pool.submit(*fleet.arguments, name="second").wait(1)
+    summary = summary_of(fleet.out)
+    assert "ZeroDivisionError" in str(summary["program_failures"] or summary["failed_without_result"])
+
+
+def test_kills_from_outside_never_reach_the_history(make_pool, tmp_path, monkeypatch):
+    (tmp_path / "plant.py").write_text("import kestrel\nkestrel.run(kestrel.Plant())")
+    plant = 'plant = {program = ["/usr/bin/python3", "plant.py"], step_ms = 10}'
+    monkeypatch.setitem(globals(), "VEHICLE", VEHICLE + plant)
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime")
+
+    def kill(victim, earlier):
+        fleet.await_roll(lambda vehicle: vehicle["time_s"] > max([1, *earlier]) + 0.002)
+        (pids,) = machine.folder.glob("jobs/*/scratch/*/pids.json")
+        os.kill(json.loads(pids.read_text())[victim], signal.SIGKILL)
+        eventually(lambda: len(disturbances()) > len(earlier), "a replay", 300)
+
+    def disturbances():
+        return list(map(float, re.findall(r"disturbed from outside at (\S+) s", machine.join.output())))
+
+    for victim in "a", "a", "a", "plant":
+        kill(victim, disturbances())
+    fleet.expect_exact_histories(0)
+
+
+def test_a_stopped_fleet_has_a_verdict_on_what_it_has_flown(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 2)
+    fleet.command.says("slowest at 1.")
+    stop = pool.kestrel("pool", "stop", fleet.out)
+    assert stop.returncode == 0, stop.stderr
+    fleet.expect_exact_histories(0, 0, status=130)
+    waiting, flying = sorted(run["simulated_s"] for run in summary_of(fleet.out)["runs"])
+    assert waiting < 0.9 < flying < 8 and summary_of(fleet.out)["promises"]["agreement"]["verdict"] == "held"
+    assert pool.kestrel(*fleet.arguments, "--resume").returncode == 0
+
+
+def test_a_vehicle_that_misses_a_file_which_was_not_sent_is_not_blamed(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / "gain table").write_text("1234")
+    fleet = Fleet(
+        pool, "--vehicles", 1, payload="open('gain table', 'rb').read() if self.ticks > 500 else bytes(4)"
+    )
+    fleet.command.wait(2)
+    assert "LOST: a program did not find gain table" in fleet.command.output()
+    assert "FAILED" not in fleet.command.output()
