@@ -245,5 +245,19 @@ TEST(Faults, AWinnerThatCrashesEarlyInArbitrationLeavesTheBusToTheNext) {
   EXPECT_EQ(bench.omissions(), 0);
 }
 
+TEST(Faults, ALinkThatReturnsInAnOverloadFrameLeavesTheRecordOfTheFrameBefore) {
+  Bench bench;
+  bench.inject(Flip{-1, only(kX)});
+  bench.inject(LinkDown{kY, Bench::kStart + (kLength + 3) * 1us});
+  bench.send(kT);
+  bench.run((kLength - 2) * 1us);
+  bench.send(kY, parse_frame("555#"));
+  bench.run(1ms);
+  const Attempt& first = bench.attempts().at(0);
+  EXPECT_EQ(first.frame, kFrame);
+  EXPECT_EQ(first.senders, only(kT));
+  EXPECT_FALSE(first.omission);
+}
+
 }  // namespace
 }  // namespace kestrel::wire
