@@ -46,10 +46,17 @@ void MisledWatch::judge_open(Nanos now, std::vector<Misled>& misled) {
     for (const Event& event : events) audience &= ~event.switched;
     const NodeSet few = differing(frame, audience);
     const NodeSet nodes = few & excusable(frame, events);
-    NodeSet keepers = 0;
-    for (const Version& version : frame.versions) keepers |= version.keepers;
-    const bool garbled = (nodes & keepers & frame.senders) != 0 && (audience & ~few & keepers) != 0;
-    if (nodes != 0) misled.push_back({frame.end, nodes, garbled});
+    const auto kept_by = [&](NodeSet some) {
+      return std::ranges::find_if(frame.versions,
+                                  [&](const Version& version) { return (version.keepers & some) != 0; });
+    };
+    const auto sent = kept_by(nodes & frame.senders);
+    const auto read = kept_by(audience & ~few);
+    if (sent != frame.versions.end() && read != frame.versions.end()) {
+      misled.push_back({frame.end, nodes, true, sent->frame, read->frame});
+    } else if (nodes != 0) {
+      misled.push_back({frame.end, nodes});
+    }
     return true;
   });
 }

@@ -119,6 +119,9 @@ def changed_vehicle(vehicle: Line, seed: int) -> Line:
     slowest = 2 * max(vehicle["classes"].values())
     table = {"name": "added.table", "sender": "added", "class": "added", "bytes": 200, "period_ms": slowest}
     changes = {"node": draw.sample(nodes, len(nodes)), "stream": [table, *streams]}
+    if "chain" in vehicle:
+        names = {stream["name"] for stream in streams}
+        changes["chain"] = [chain for chain in vehicle["chain"] if names.issuperset(chain["streams"])]
     return vehicle | changes | {"classes": vehicle["classes"] | {"added": slowest}}
 
 

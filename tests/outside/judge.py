@@ -27,7 +27,7 @@ from bound import Bound
 from health import Health
 from history import Finding, History, Line, Vehicle
 from matching import match_positions
-from spans import Spans
+from spans import NEVER, Spans
 from standing import Standing
 from wiring import BUSES, Wiring
 
@@ -57,7 +57,9 @@ def readings_of(wiring: Wiring) -> Iterator[list[str]]:
 
 
 class Verdict:
-    def __init__(self, vehicle: Vehicle, lines: list[str], log: list[Line]) -> None:
+    def __init__(self, vehicle: Vehicle, lines: list[str], log: list[Line], kept_from: int = 0) -> None:
+        """`kept_from` is the highest position at which any one disk begins, if that is known."""
+        self.kept_from = max(kept_from, log[0]["pos"] if log else 0)
         self.history = history = History(vehicle, lines)
         self.lines, self.log, self.findings = lines, log, history.findings
         match_positions(history)
@@ -77,7 +79,7 @@ class Verdict:
         safety.check_stints(history)
         safety.check_outcomes(history, standing)
         safety.check_late_flags(history, health)
-        safety.check_log(history, log)
+        safety.check_log(history, log, self.kept_from)
         safety.check_members_deliver(history, standing)
         timeliness.check_outcome_times(history, standing)
         self.slowest_us = timeliness.check_deadlines(history, bound)
@@ -143,7 +145,7 @@ def judge_folder(folder: Path, *vehicle_files: Path) -> Verdict:
         raise ValueError(history.stderr.strip())
     # Whatever its exit status, what `log` does not print is lost.
     log = [json.loads(line) for line in kestrel("log", folder).stdout.splitlines()]
-    verdict = Verdict(vehicle, history.stdout.splitlines(), log)
+    verdict = Verdict(vehicle, history.stdout.splitlines(), log, latest_beginning(folder, vehicle))
     if vehicle.monitor and (folder / "summary.json").exists() and (folder / "disks").exists():
         disks.check_refills(
             verdict.history,
@@ -152,6 +154,14 @@ def judge_folder(folder: Path, *vehicle_files: Path) -> Verdict:
             lambda node: disk_alone(folder, vehicle.node_order.index(node)),
         )
     return verdict
+
+
+def latest_beginning(folder: Path, vehicle: Vehicle) -> int:
+    """The disk of a computer that is off keeps what the others have dropped since."""
+    if vehicle.retention_us >= NEVER:
+        return 0
+    logs = (disk_alone(folder, int(disk.name[-2:])) for disk in folder.glob("disks/node-??"))
+    return max((log[0]["pos"] for log in logs if log), default=0)
 
 
 def spare_share(folder: Path, verdict: Verdict) -> float:

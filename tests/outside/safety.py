@@ -1,5 +1,7 @@
 """Agreement, Order, No silent failure and Durability: the promises that hold whatever the timing."""
 
+from collections.abc import Callable
+
 from health import Health
 from history import Entry, History, Line, Message, Stint
 from spans import NEVER
@@ -85,7 +87,12 @@ def check_late_flags(history: History, health: Health) -> None:
                     history.flag(promise, "accept-flag", str(message))
 
 
-def check_log(history: History, log_lines: list[Line]) -> None:
+def check_log(history: History, log_lines: list[Line], kept_from: int) -> None:
+    """A retention limit drops a disk's oldest entries, so it explains nothing from `kept_from` on."""
+
+    def expired(pos: int, t: int) -> bool:
+        return pos < kept_from and history.end - t > history.vehicle.retention_us
+
     log = {line["pos"]: Entry.of(line) for line in log_lines}
     if [line["pos"] for line in log_lines] != sorted(log):
         history.flag("Durability", "log-order", "the log repeats a position or is out of order")
@@ -95,13 +102,13 @@ def check_log(history: History, log_lines: list[Line]) -> None:
     for message in history.messages.values():
         if message.outcome != "accept":
             continue
-        expired = message.pos not in log and history.end - message.t > history.vehicle.retention_us
-        if log.get(message.pos) != message.entry and not expired:
+        dropped = message.pos not in log and expired(message.outcomes[0]["pos"], message.t)
+        if log.get(message.pos) != message.entry and not dropped:
             history.flag("Durability", "lost", f"{message} at position {message.pos}")
-    check_log_holes(history, sorted(log))
+    check_log_holes(history, sorted(log), expired)
 
 
-def check_log_holes(history: History, logged: list[int]) -> None:
+def check_log_holes(history: History, logged: list[int], expired: Callable[[int, int], bool]) -> None:
     """The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept."""
     accepted = {message.pos for message in history.messages.values() if message.outcome == "accept"}
     skipped = None
@@ -109,7 +116,7 @@ def check_log_holes(history: History, logged: list[int]) -> None:
         if pos != before + 1:
             skipped = pos - 1 if pos - 1 in history.agreed and pos - 1 not in accepted else None
         if skipped is not None and pos in accepted:
-            if history.end - history.first_seen[skipped] <= history.vehicle.retention_us:
+            if not expired(skipped, history.first_seen[skipped]):
                 history.flag("Durability", "log-hole", f"the log lacks position {skipped}")
             skipped = None
 

@@ -154,6 +154,44 @@ TEST_F(Refilling, FetchesAndListsGiveARefillNoMoreTime) {
   EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
 }
 
+TEST_F(Refilling, OnlyFramesThatAnInjectedFaultDestroysGiveARefillMoreTime) {
+  const auto breaches_beside = [&](can::Purpose purpose, record::WireError error, bool passes) {
+    attempts.clear();
+    for (Nanos at = now - 1150ms; at < now; at += 1ms) {
+      record::Attempt attempt{.start = at, .end = at + 900us, .purpose = purpose};
+      attempt.sent = attempt.accepted = passes;
+      attempts.push_back(attempt);
+      attempt.bus = 1;
+      attempt.error = error;
+      attempts.push_back(attempt);
+    }
+    return breaches();
+  };
+  using enum can::Purpose;
+  using enum record::WireError;
+  const auto too_slow = ElementsAre("recovery/refill-time");
+  swap(kFcA);
+  traffic(1150ms);
+  EXPECT_THAT(breaches_beside(transfer, bit, false), IsEmpty());
+  EXPECT_THAT(breaches_beside(transfer, bit, true), too_slow) << "the other bus carried them";
+  EXPECT_THAT(breaches_beside(data, none, false), too_slow) << "the product destroyed them";
+}
+
+TEST_F(Refilling, FramesThatFailOnAnotherSegmentGiveARefillNoMoreTime) {
+  fault(FaultKind::split);
+  faults.back().buses = kBothBuses;
+  const NodeSet apart = faults.back().side = kAll & ~vehicle().computers();
+  load(can::Purpose::membership, 9, 3s);
+  for (record::Attempt& attempt : attempts) {
+    attempt.senders = std::bit_floor(apart);
+    attempt.error = record::WireError::bit;
+    attempt.sent = attempt.accepted = false;
+  }
+  swap(kFcA);
+  wait(1150ms);
+  EXPECT_THAT(breaches(), testing::Contains("recovery/refill-time"));
+}
+
 TEST_F(Refilling, AFurtherFaultStartsTheTimeAgain) {
   swap(kFcA);
   traffic(1s);

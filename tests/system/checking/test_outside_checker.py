@@ -269,6 +269,13 @@ def test_only_the_retention_limit_takes_entries_from_the_log(story, retention_s,
     expect(story, broken, "lost")
 
 
+@edge("first", 0, 1)
+def test_a_retention_limit_takes_only_the_oldest_entries(story, first, broken):
+    story.vehicle["hardware"]["disk_retention_s"] = 0.1
+    del story.write().log[first:10]
+    expect(story, broken, "lost")
+
+
 @edge("accepted", False, True)
 def test_the_log_may_lack_an_entry_unless_an_accepted_message_follows(story, accepted, broken):
     story.releases = {"urgent": [100], "slow": [120] * accepted}
