@@ -288,3 +288,15 @@ A model that wrote none of these changes read them. It ran only the babbler's te
 | `pool_storm.py`, a vehicle's injections | They are read from its history, and not from its replay command. | Stricter, since it counts what was applied. A missing, repeated or refused burst fails, as does any other fault but an omission, which bursts cause. The replay is still run and compared. |
 
 The first two checks of `pool_storm.py` were corrected before its first commit, so their originals are known only from [its author's account](outside-pool.md).
+
+## The debts of those readings
+
+A model that wrote none of the changes above read them again, and ran each test.
+
+| test | ruling |
+| --- | --- |
+| `QuietSync.ReachesThePlatterBeforeItCounts` | **Gentler, restored.** When one real sync came to cover the quiet ones, it stopped asserting that 30 synced entries still count after a failure. That was right, and passes again. Only "the quiet sync itself returns false" had to go, since now the next one does. |
+| The two corpus inputs `with a hole` | **Gentler, restored.** Any `durability/hole` passed. The count and first position of each are now pinned. |
+| The Arm tape's disk | **Restored** for `measure.py`, which traps again at any question that the tape lacks. Only the closed loop repeats an answer, and only until the next write. |
+| `WithoutFragile.TheCasesDeliverWrongData` | **Restored** on `six-nodes`, where stalling the sender is enough. On Kestrel-9 the old form had found no wrong delivery when it was stopped after three minutes, so the other right readers still stall there. Both now also require that the same misreading is not delivered when nobody stalls. |
+| `test_a_member_that_has_babbled_sends_its_attitude…` | **Partly restored.** Its margin cannot be scaled to 25 for `fc-a`: 36 rinses of about 5 ms meet only about 18 releases of a 10 ms stream. The old count also loses a split for each rinse that begins again. The test now also counts splits directly, and requires one for every forty messages. `imu-a` has 36 where about 25 are needed, and `fc-a` has 21 where about 12 are. |

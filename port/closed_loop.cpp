@@ -23,6 +23,23 @@ alignas(8) constinit std::array<std::byte, 96 * 1024> memory{};
 
 constexpr Nanos kRounding{100};
 
+// A founder asks for the log's end whenever it acts, and this host may act more often than the tape's did.
+// So the last answer stands until the next write.
+class RepeatingDisk final : public Disk {
+ public:
+  void write(Position /*first*/, std::span<const Entry> /*entries*/) override { stands_ = false; }
+  Found held_below(Position limit) const override {
+    if (limit != ~Position{0}) return Disk::held_below(limit);
+    if (!stands_ || find_answer(Question::held_below, limit) != nullptr) last_ = Disk::held_below(limit);
+    stands_ = true;
+    return last_;
+  }
+
+ private:
+  mutable Found last_;
+  mutable bool stands_ = false;
+};
+
 const Call& take_call() {
   Call* call = next_call;
   Answer* end = answers = static_cast<Answer*>(static_cast<void*>(call + 1));
@@ -93,7 +110,7 @@ extern "C" std::size_t play_tape(void* /*unused*/, Call* tape, std::byte* into, 
 // Each port defines this, so that an application's own source stays as it is.
 int kestrel::run(node::Application& application) {
   port::TapeBoard board;
-  port::Disk disk;
+  port::RepeatingDisk disk;
   const port::Call& power_on = port::take_call();
   const firmware::Boot boot{.now = port::take_call().now,
                             .entropy = power_on.entropy(),
