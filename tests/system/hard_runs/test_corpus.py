@@ -80,10 +80,12 @@ KNOWN_LOSS = pytest.mark.known_failure("the next disk is lost before the refill 
 )
 def test_it_comes_out_as_expected(name, result, expect_known):
     failed = result["checks"]
-    lost = LOST | ({"durability/hole"} if CORPUS[name].get("known_loss") == "with a hole" else set())
-    expect_known("case", {name: {check: failed[check] for check in failed.keys() - lost}})
+    pinned = {check: failed[check] for check in failed.keys() - LOST}
+    if CORPUS[name].get("known_loss") == "with a hole" and "durability/hole" in pinned:
+        pinned["durability/hole-beside-a-known-loss"] = pinned.pop("durability/hole")
+    expect_known("case", {name: pinned})
     with known_breach():
-        assert failed.keys() & lost == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
+        assert failed.keys() & LOST == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
 
 
 @pytest.mark.may_be_known
