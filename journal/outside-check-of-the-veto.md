@@ -24,7 +24,7 @@ The stricter checker changed no verdict in the 414 corpus, harsh and refill test
 | 72 scripted, on Kestrel-9 and `six-nodes`, some with a Python program: 1.2 million messages | Both checkers | No loss or wrong answer. One rejoin was slow while computers kept restarting. One removal was 0.16 ms late, and is now `babble-beside-two-failed-computers`. One run did not resume, since the script had removed a stream of a chain; that is mended. |
 | 30 paced, with C programs, live injections, resumes and replays | The programs, and comparisons of logs | Nothing. |
 | 45 that cut the power and lose disks once the computers report nothing to refill | The log | Nothing. |
-| 779 aimed at babbles, rinses and dismissals | Kestrel's checker, and a quarter by the separate one | No loss or wrong answer. 13 slow removals, 4 runs with missed deadlines and 2 needless restarts, which were not traced. |
+| 779 aimed at babbles, rinses and dismissals | Kestrel's checker, and a quarter by the separate one | No loss or wrong answer. 13 slow removals, 4 runs with missed deadlines and 2 needless restarts. Three runs were shrunk into the corpus, but not traced. |
 | 1,955 aimed misreadings | Submitted against delivered bytes, and Kestrel's checker | See below. |
 
 Reading the quiet syncs found no way to count an entry before its real sync has returned.

@@ -1,5 +1,6 @@
 #include "deploy/core_checks.hpp"
 
+#include "protocol/core/codec/bits.hpp"
 #include "protocol/core/codec/decode.hpp"
 
 namespace kestrel::deploy {
