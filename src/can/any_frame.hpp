@@ -82,4 +82,25 @@ class AnyFrame : public Header {
   std::array<std::uint8_t, kMaxFdBytes> data{};  // past size(), the first eight are zero and the rest unused
 };
 
+// For a structure whose users mostly need only a head(): what it keeps besides, to have the whole frame.
+struct FdPart {
+  std::uint8_t flags = 0;
+  std::array<std::uint8_t, kMaxFdBytes> payload{};  // all of it, and then zeros
+
+  static constexpr FdPart of(FrameView frame) {
+    FdPart part{frame.flags};
+    if (frame.fd()) std::ranges::copy(frame.payload(), part.payload.begin());
+    return part;
+  }
+  [[nodiscard]] constexpr FrameView with(const Frame& head) const {
+    if (flags == 0) return head;
+    return {{head.id, head.extended, false, head.dlc, flags}, payload.data()};
+  }
+  // Whether an FD frame can have those flags and that head.
+  [[nodiscard]] constexpr bool suits(const Frame& head) const {
+    return (flags | kBrs | kEsi) == (kFdf | kBrs | kEsi) && !head.remote;
+  }
+  bool operator==(const FdPart&) const = default;
+};
+
 }  // namespace kestrel::can

@@ -39,7 +39,7 @@ class Gateway {
  public:
   Gateway(const sim::Job& job, const Options& options)
       : options_(options),
-        bit_time_(job.vehicle.bit_time()),
+        vehicle_(job.vehicle),
         deployment_(deploy::deploy(job.vehicle, job.protocol)),
         node_(job.vehicle, *deployment_),
         listener_(link::listen_tcp(fmt::format("127.0.0.1:{}", options.port))) {
@@ -66,10 +66,10 @@ class Gateway {
     const std::optional<ClientId> origin = node_.witness(attempt);
     if (clients_.empty()) return;
     // socketcand has no form for a remote frame that python-can reads, and does not echo to the sender.
-    if (const auto seen = trace::frame_of(attempt, bit_time_); seen && !seen->frame.remote) {
+    if (const auto seen = trace::frame_of(attempt, vehicle_); seen && !seen->frame.remote) {
       broadcast(attempt.bus, frame_message(seen->frame, seen->at), origin);
     }
-    if (const auto error = trace::error_of(attempt, bit_time_); error && options_.forward_errors) {
+    if (const auto error = trace::error_of(attempt, vehicle_); error && options_.forward_errors) {
       broadcast(attempt.bus, error_message(error->frame.error_class, error->at), {});
     }
   }
@@ -171,7 +171,7 @@ class Gateway {
   }
 
   Options options_;
-  Nanos bit_time_;
+  vehicle::Vehicle vehicle_;
   std::unique_ptr<deploy::Deployment> deployment_;
   ForeignNode node_;
   link::Fd listener_;

@@ -96,8 +96,11 @@ std::vector<Request> RequestParser::feed(std::string_view bytes) {
 }
 
 // An empty payload leaves two spaces, which python-can needs.
-std::string frame_message(const can::Frame& frame, Nanos at) {
-  return fmt::format(" < frame {} {} {} >", wire::format_id(frame), trace::format_timestamp(at),
+std::string frame_message(can::FrameView frame, Nanos at) {
+  if (frame.fd()) {
+    return fmt::format(" < fdframe {} {:02X} {} {} >", wire::format_id(frame.bare()), frame.flags & ~can::kFdf, trace::format_timestamp(at), wire::format_data(frame));
+  }
+  return fmt::format(" < frame {} {} {} >", wire::format_id(frame.bare()), trace::format_timestamp(at),
                      wire::format_data(frame));
 }
 

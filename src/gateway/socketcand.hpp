@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "can/frame.hpp"
+#include "can/any_frame.hpp"
 #include "can/units.hpp"
 
 namespace kestrel::gateway {
@@ -42,7 +42,7 @@ class RequestParser {
 };
 
 // Each begins with a space, for python-can before 4.3.1 drops one character after every read.
-std::string frame_message(const can::Frame& frame, Nanos at);
+std::string frame_message(can::FrameView frame, Nanos at);
 std::string error_message(std::uint32_t error_class, Nanos at);
 
 }  // namespace kestrel::gateway

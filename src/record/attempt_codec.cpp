@@ -10,6 +10,7 @@ constexpr unsigned kNewData = 4;
 constexpr unsigned kDisturbed = 8;
 constexpr unsigned kOffGrid = 16;   // its length is not a whole number of bit times
 constexpr unsigned kMirrored = 32;  // it has the identifier and the start of the other bus's last attempt
+constexpr unsigned kFd = 64;
 
 bool same_label(const Attempt& one, const Attempt& other) {
   return one.senders == other.senders && one.stream == other.stream && one.purpose == other.purpose &&
@@ -37,6 +38,26 @@ void code_disturbance(Io& io, Attempt& attempt) {
   io.plain(Column::rare, attempt.sent);
   io.plain(Column::rare, attempt.accepted);
   if (static_cast<std::size_t>(attempt.error) >= kWireErrorNames.size()) throw_damaged("an unknown error");
+}
+
+// `last` is the last attempt with that identifier, which is mostly this one's copy on the other bus.
+template <class Io>
+[[gnu::noinline]] void code_fd(Io& io, Attempt& attempt, const Attempt& last) {
+  bool is_new = attempt.fd != last.fd;
+  io.plain(Column::copy, is_new);
+  if (is_new) {
+    io.plain(Column::copy, attempt.fd.flags);
+    const int size = can::kFdSizes[attempt.frame.dlc];
+    can::Bytes word = attempt.frame.data;
+    for (int at = 0; at < size; at += sizeof word) {
+      const auto place = std::span(attempt.fd.payload).subspan(at);
+      if (at > 0) io.bytes(word = can::first_eight(place), std::min<int>(size - at, sizeof word));
+      std::ranges::copy(word, place.begin());
+    }
+  } else {
+    attempt.fd = last.fd;
+  }
+  if (!attempt.fd.suits(attempt.frame)) throw_damaged("an FD frame's flags are out of range");
 }
 
 }  // namespace
@@ -105,7 +126,8 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
     tag = (attempt.bus != 0 ? kOnBusB : 0) | (same_label(attempt, last) ? 0 : kNewLabel) |
           (attempt.frame.data == last.frame.data ? 0 : kNewData) | (attempt.clean() ? 0 : kDisturbed) |
           ((attempt.end - attempt.start) % bit_time_ == Nanos{0} ? 0 : kOffGrid) |
-          (attempt.frame.id == other.frame.id && attempt.start == other.start ? kMirrored : 0);
+          (attempt.frame.id == other.frame.id && attempt.start == other.start ? kMirrored : 0) |
+          (attempt.fd.flags != 0 ? kFd : 0);
   }
   io.plain(Column::tag, tag);
   attempt.bus = tag & kOnBusB;
@@ -128,6 +150,7 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
   } else {
     attempt.frame.data = last.frame.data;
   }
+  if ((tag & kFd) != 0) code_fd(io, attempt, last);
   if ((tag & kDisturbed) != 0) code_disturbance(io, attempt);
   last = last_on_bus_[attempt.bus] = attempt;
 }

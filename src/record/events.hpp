@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "can/any_frame.hpp"
 #include "can/bits.hpp"
 #include "can/purpose.hpp"
 #include "can/refusal.hpp"
@@ -149,7 +150,7 @@ struct Attempt {
   NodeSet senders = 0;
   NodeSet missed = 0;  // nodes that rejected it while others accepted it
   can::Frame frame{};
-  std::int16_t error_bit = 0;   // from start of frame, stuff bits included; only with an error
+  std::int16_t error_bit = 0;   // in bit times from start of frame; only with an error
   StreamId stream = kNoStream;  // if it carries a message and says which
   BusId bus = 0;
   // These and `stream` are by the plan that ran.
@@ -160,7 +161,9 @@ struct Attempt {
   can::Waveform waveform{};  // empty if the cable carried just the frame, undisturbed
   bool sent = true;          // a sender saw success
   bool accepted = true;      // some receiver got the frame
+  can::FdPart fd{};          // of an FD frame, of which `frame` is only the head
 
+  [[nodiscard]] constexpr can::FrameView view() const { return fd.with(frame); }
   [[nodiscard]] constexpr bool clean() const {
     return error == WireError::none && missed == 0 && waveform.empty() && sent && accepted;
   }

@@ -70,7 +70,7 @@ class WireWatcher final : public record::Observer {
     Json fields =
         Json::array({micros(attempt.start - origin), micros(attempt.end - attempt.start), attempt.bus,
                      attempt.purpose, known, attempt.stream == record::kNoStream ? -1 : attempt.stream,
-                     attempt.frame.id, attempt.frame.size(), indexes(attempt.senders)});
+                     attempt.frame.id, attempt.view().size(), indexes(attempt.senders)});
     if (attempt.error != record::WireError::none || !attempt.sent) {
       fields.push_back({{"kind", name_of(attempt.error, record::kWireErrorNames)},
                         {"bit", attempt.error_bit},

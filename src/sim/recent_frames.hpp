@@ -13,16 +13,18 @@ namespace kestrel::sim {
 class RecentFrames {
  public:
   // Nobody need have received the frame. A retry is no new frame.
-  void add(NodeId node, const can::Frame& frame) {
+  void add(NodeId node, can::FrameView frame) {
     Newest& newest = newest_[node];
-    if (newest.count == 0 || newest.frame != frame)
-      frames_[node][newest.count++ % kFrames] = newest.frame = frame;
+    if (newest.count == 0 || newest.frame.view() != frame) {
+      newest.frame = frame;
+      frames_[node][newest.count++ % kFrames] = frame;
+    }
   }
 
   // The newest first.
-  [[nodiscard]] std::vector<can::Frame> of(NodeId node) const {
+  [[nodiscard]] std::vector<can::AnyFrame> of(NodeId node) const {
     const std::size_t count = newest_[node].count;
-    std::vector<can::Frame> frames;
+    std::vector<can::AnyFrame> frames;
     for (std::size_t age = 1; age <= std::min(count, kFrames); ++age)
       frames.push_back(frames_[node][(count - age) % kFrames]);
     return frames;
@@ -33,12 +35,12 @@ class RecentFrames {
 
   // Apart, so that it stays in the cache.
   struct Newest {
-    can::Frame frame;
+    can::AnyFrame frame;
     std::size_t count = 0;
   };
 
   std::array<Newest, kMaxNodes> newest_{};
-  std::vector<std::array<can::Frame, kFrames>> frames_{kMaxNodes};
+  std::vector<std::array<can::AnyFrame, kFrames>> frames_{kMaxNodes};
 };
 
 }  // namespace kestrel::sim

@@ -10,16 +10,15 @@ namespace kestrel::trace {
 namespace {
 
 void write_log(const record::Reader& run, const Window& window, std::uint8_t highest_code, std::FILE* out) {
-  const Nanos bit_time = run.info().vehicle.bit_time();
   const Cuts cuts(run, window.from, window.to);
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
     const std::string_view interface =
         (cuts.hide(attempt) ? kCutInterfaceNames : kInterfaceNames).at(attempt.bus);
-    if (auto seen = frame_of(attempt, bit_time)) {
-      seen->frame.dlc = std::min(seen->frame.dlc, highest_code);
+    if (auto seen = frame_of(attempt, run.info().vehicle)) {
+      if (!seen->frame.fd()) seen->frame.dlc = std::min(seen->frame.dlc, highest_code);
       sorter.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));
     }
-    if (const auto error = error_of(attempt, bit_time)) {
+    if (const auto error = error_of(attempt, run.info().vehicle)) {
       sorter.add(error->at,
                  fmt::format("{} {:08X}#{:02X}", interface, CAN_ERR_FLAG | error->frame.error_class,
                              fmt::join(error->frame.data, "")));

@@ -60,7 +60,7 @@ class Attempts {
   explicit Attempts(const std::function<void(const Captured&)>& visit) : merger_(visit) {}
 
   void on_frame(BusId bus, const Captured& seen) {
-    const auto first = latest(bus, [&](const can::Frame& frame) {
+    const auto first = latest(bus, [&](can::FrameView frame) {
       return frame == seen.frame || frame.arbitration_key() > seen.frame.arbitration_key();
     });
     if (first != recent_.rend() && first->seen.frame == seen.frame) first->failed = first->seen.before_error;
@@ -71,7 +71,7 @@ class Attempts {
 
   void on_error(BusId bus) {
     ++errors_[bus];
-    const auto last = latest(bus, [](const can::Frame& /*frame*/) { return true; });
+    const auto last = latest(bus, [](can::FrameView /*frame*/) { return true; });
     if (last != recent_.rend()) last->seen.before_error = true;
   }
 
@@ -127,15 +127,14 @@ class LineReader {
     if (!at || mark == std::string_view::npos || direction.size() > 1 || !take_word(text).empty())
       return "this is not a line as `candump -L` writes them: (1700000000.000100) can0 123#0102";
     const bool error = mark == 8 && (parse_digits(frame.substr(0, mark), 16).value_or(0) & CAN_ERR_FLAG) != 0;
-    const bool flexible = frame.substr(mark).starts_with("##");  // no node sends CAN FD
     Captured seen{*at, {}, line};
     try {
-      if (!error && !flexible) seen.frame = wire::parse_frame(frame);
+      if (!error) seen.frame = wire::parse_any_frame(frame);
     } catch (const InputError& flaw) {
       if (!chosen_ || bus_of(interface, line)) return flaw.what();
     }
     has_frames_ = true;
-    if (const auto bus = bus_of(interface, line); bus && !flexible)
+    if (const auto bus = bus_of(interface, line))
       error ? attempts_.on_error(*bus) : attempts_.on_frame(*bus, seen);
     return std::nullopt;
   }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "can/frame.hpp"
+#include "can/any_frame.hpp"
 #include "can/units.hpp"
 #include "trace/bad_lines.hpp"
 
@@ -14,7 +14,7 @@ namespace kestrel::trace {
 
 struct Captured {
   Nanos at{};  // by the capture's clock
-  can::Frame frame;
+  can::AnyFrame frame;
   std::size_t line = 0;
   bool before_error = false;  // an error frame came next
   int errors_before = 0;      // since that interface's last frame

@@ -1,6 +1,7 @@
 #include "trace/cuts.hpp"
 
 #include "can/bits.hpp"
+#include "trace/sighting.hpp"
 #include "verify/faults_in_force.hpp"
 
 namespace kestrel::trace {
@@ -51,7 +52,7 @@ class Follower final : public record::Observer {
 }  // namespace
 
 Cuts::Cuts(const record::Reader& run, Nanos from, Nanos to)
-    : behind_{{kLongAgo, 0}}, bit_time_(run.info().vehicle.bit_time()) {
+    : behind_{{kLongAgo, 0}}, vehicle_(run.info().vehicle) {
   Follower follower(run.info().vehicle, behind_);
   run.replay(follower, {.attempts = false, .from = run.checkpoint_before(from), .to = to});
   follower.advance(kNever);
@@ -59,7 +60,7 @@ Cuts::Cuts(const record::Reader& run, Nanos from, Nanos to)
 
 bool Cuts::hide(const record::Attempt& attempt) const {
   // A receiver needs a frame up to the end of its CRC.
-  const Nanos read = attempt.start + (can::wire_length(attempt.frame) - can::kTailBits) * bit_time_;
+  const Nanos read = end_of_frame(attempt, vehicle_) - can::kTailBits * vehicle_.bit_time();
   NodeSet behind = 0;
   for (auto span = std::prev(behind_.upper_bound(attempt.start)); span != behind_.end() && span->first < read;
        ++span)

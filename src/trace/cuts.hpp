@@ -18,7 +18,7 @@ class Cuts {
 
  private:
   std::map<Nanos, NodeSet> behind_;  // from each time on
-  Nanos bit_time_;
+  const vehicle::Vehicle& vehicle_;
 };
 
 }  // namespace kestrel::trace

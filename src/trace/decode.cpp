@@ -47,10 +47,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
         sink_(sink),
         signs_(vehicle, sink),
         self_(static_cast<NodeId>(vehicle.nodes.size())),
+        fd_(vehicle.framing.fd()),
         pulsed_(vehicle.hardware.time_source == vehicle::TimeSource::pulse),
         drift_((3 * vehicle.hardware.clock_ppm + kHostPpm) / 1e6),
         format_(with_listener(vehicle)),
-        stamps_(vehicle.bit_time()),
+        stamps_(vehicle.bit_time(), vehicle.framing.ratio),
         flags_(vehicle.bit_time(), sink),
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
         stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})),
@@ -59,6 +60,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
 
   // A timestamp is judged by the next one too.
   void on_frame(const Captured& seen) {
+    if (seen.frame.fd() && !fd_) return;  // no node sent it
     if (const auto before = std::exchange(waiting_, seen)) take(*before, seen.at);
   }
 
@@ -128,9 +130,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     now_ = at - *first_;
     line_ = seen.line;
     on_stamp(flaw);
-    has_length_codes_ |= seen.frame.dlc > 8;
+    has_length_codes_ |= fd_ || seen.frame.dlc > 8;
     if (stack_->next_timer() <= now_) stack_->on_timer(now_);
-    const deploy::FrameLabel label = deployment_->label(seen.frame);
+    const can::Frame head = seen.frame.view().head();
+    const deploy::FrameLabel label = deployment_->label(head);
     founding_ = label.name == "founding";
     skipped_ |= founding_ && heard_messages_;
     founded_ |= founding_;
@@ -138,7 +141,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
     signs_.on_frame(time(), seen, label);
     lost_vouches_.on_frame(now_, seen, label);
-    stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
+    stack_->on_event(now_, {.at = now_, .started = now_, .frame = head, .flags = seen.frame.flags, .payload = seen.frame.fd() ? seen.frame.data.data() : nullptr});
     const int data = label.stream ? 1 : 0;
     data_frames_ += data;
     if (!next_ || lost_) return;
@@ -279,6 +282,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   DecodeSink& sink_;
   Signs signs_;
   NodeId self_;
+  bool fd_;
   bool pulsed_;
   double drift_;  // between the capture's clock and the vehicle's, at the most
   record::LineFormat format_;

@@ -17,7 +17,7 @@ class LostVouches {
       : tap_(tap),
         computers_(vehicle.computers()),
         mailboxes_(vehicle.hardware.tx_mailboxes),
-        bit_(vehicle.bit_time()) {}
+        bit_(vehicle.bit_time()), framing_(vehicle.framing) {}
 
   // Before the listener has the frame.
   void on_frame(Nanos at, const Captured& seen, const deploy::FrameLabel& label);
@@ -42,6 +42,7 @@ class LostVouches {
   NodeSet computers_;
   int mailboxes_;
   Nanos bit_;
+  can::Framing framing_;
   Nanos last_at_{};
   Round round_;
   protocol::Position delayed_end_ = 0;

@@ -14,7 +14,6 @@ constexpr std::uint32_t kInterfaceDescription = 1;
 constexpr std::uint32_t kEnhancedPacket = 6;
 constexpr std::uint32_t kByteOrderMagic = 0x1A2B3C4D;
 constexpr std::uint16_t kLinkTypeSocketCan = 227;
-constexpr std::uint32_t kPacketSize = 16;
 
 enum class Option : std::uint16_t { end = 0, comment = 1, interface_name = 2, time_resolution = 9 };
 
@@ -42,8 +41,9 @@ std::string file_header() {
   std::string bytes =
       block(kSectionHeader, pack(kByteOrderMagic, std::uint16_t{1}, std::uint16_t{0}, std::int64_t{-1}));
   for (const std::string_view name : kInterfaceNames) {
-    bytes += block(kInterfaceDescription, pack(kLinkTypeSocketCan, std::uint16_t{0}, kPacketSize),
-                   option(Option::interface_name, name) + option(Option::time_resolution, "\x09"));
+    bytes +=
+        block(kInterfaceDescription, pack(kLinkTypeSocketCan, std::uint16_t{0}, std::uint32_t{CANFD_MTU}),
+              option(Option::interface_name, name) + option(Option::time_resolution, "\x09"));
   }
   return bytes;
 }
@@ -55,15 +55,23 @@ std::string socketcan(std::uint32_t id_and_flags, std::uint8_t dlc, const can::B
   return pack(htonl(id_and_flags), lengths, data);
 }
 
+std::string socketcan(can::FrameView frame) {
+  const std::uint32_t id = frame.id | (frame.extended ? CAN_EFF_FLAG : 0) | (frame.remote ? CAN_RTR_FLAG : 0);
+  if (!frame.fd()) return socketcan(id, frame.dlc, frame.head().data);
+  const std::array<std::uint8_t, 4> length_and_flags{static_cast<std::uint8_t>(frame.size()), frame.flags};
+  return pack(htonl(id), length_and_flags, can::FdPart::of(frame).payload);
+}
+
 std::string packet(BusId bus, Nanos at, const std::string& content, const std::string& options = {}) {
   const auto time = static_cast<std::uint64_t>((kEpoch + at).count());
+  const auto size = static_cast<std::uint32_t>(content.size());
   const std::string header = pack(std::uint32_t{bus}, static_cast<std::uint32_t>(time >> 32),
-                                  static_cast<std::uint32_t>(time), kPacketSize, kPacketSize);
+                                  static_cast<std::uint32_t>(time), size, size);
   return block(kEnhancedPacket, header + content, options);
 }
 
 std::string explain(const record::Attempt& attempt) {
-  const std::string frame = wire::format_frame(attempt.frame);
+  const std::string frame = wire::format_frame(attempt.view());
   if (attempt.error == record::WireError::none) return "overload after " + frame;
   if (attempt.error == record::WireError::cut) return "the sender left the wire during " + frame;
   return fmt::format("{} error at bit {} of {}", record::name_of(attempt.error, record::kWireErrorNames),
@@ -73,15 +81,11 @@ std::string explain(const record::Attempt& attempt) {
 }  // namespace
 
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out) {
-  const Nanos bit_time = run.info().vehicle.bit_time();
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
-    if (const auto seen = frame_of(attempt, bit_time)) {
-      const can::Frame& frame = seen->frame;
-      const std::uint32_t id =
-          frame.id | (frame.extended ? CAN_EFF_FLAG : 0) | (frame.remote ? CAN_RTR_FLAG : 0);
-      sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(id, frame.dlc, frame.data)));
+    if (const auto seen = frame_of(attempt, run.info().vehicle)) {
+      sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(seen->frame)));
     }
-    if (const auto error = error_of(attempt, bit_time)) {
+    if (const auto error = error_of(attempt, run.info().vehicle)) {
       const std::string content = socketcan(CAN_ERR_FLAG | error->frame.error_class, 8, error->frame.data);
       sorter.add(error->at,
                  packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "record/events.hpp"
+#include "vehicle/vehicle.hpp"
 
 namespace kestrel::trace {
 
@@ -28,16 +29,18 @@ struct ErrorFrame {
 
 struct FrameSighting {
   Nanos at{};  // the end of its last bit
-  can::Frame frame;
+  can::AnyFrame frame;
 };
 struct ErrorSighting {
   Nanos at{};  // the end of the bit in which it was first detected
   ErrorFrame frame;
 };
 
+// When its last end-of-frame bit ends, if it is undisturbed.
+Nanos end_of_frame(const record::Attempt& attempt, const vehicle::Vehicle& vehicle);
 // Every copy that some receiver accepted, so a frame that was sent again appears again.
-std::optional<FrameSighting> frame_of(const record::Attempt& attempt, Nanos bit_time);
+std::optional<FrameSighting> frame_of(const record::Attempt& attempt, const vehicle::Vehicle& vehicle);
 // An error or an overload.
-std::optional<ErrorSighting> error_of(const record::Attempt& attempt, Nanos bit_time);
+std::optional<ErrorSighting> error_of(const record::Attempt& attempt, const vehicle::Vehicle& vehicle);
 
 }  // namespace kestrel::trace

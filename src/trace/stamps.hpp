@@ -20,13 +20,14 @@ class Stamps {
     Flaw flaw = Flaw::none;
   };
 
-  explicit Stamps(Nanos bit_time) : bit_time_(bit_time) {}
+  Stamps(Nanos bit_time, int data_ratio) : bit_time_(bit_time), data_ratio_(data_ratio) {}
 
   // `next`: the timestamp of the frame after it, if there is one.
   Mended mend(const Captured& seen, std::optional<Nanos> next);
 
  private:
   Nanos bit_time_;
+  int data_ratio_;
   Nanos shift_{};  // by which the clock has been set back in all
   std::optional<Nanos> last_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "can/any_bits.hpp"
 #include "trace/sighting.hpp"
 #include "trace/time_sorter.hpp"
 
@@ -9,9 +10,11 @@ namespace kestrel::trace {
 namespace {
 
 // sigrok makes one sample a tick, so a finer one would only slow it down.
-constexpr Nanos kTick{100};
+constexpr Nanos kClassicTick{100};
+constexpr Nanos kFdTick{25};
 // A decoder finds the first frame by the falling edge after these.
 constexpr int kIdleBits = 11;
+constexpr int kFlagBits = 6;
 
 constexpr std::array<char, kBusCount> kLevelCodes{'a', 'b'};
 constexpr std::array<char, kBusCount> kErrorCodes{'e', 'f'};
@@ -52,9 +55,9 @@ class Outages final : public record::Observer {
 
 class VcdWriter {
  public:
-  VcdWriter(Nanos bit_time, BusSet buses, std::FILE* out) : bit_time_(bit_time), out_(out) {
+  VcdWriter(const vehicle::Vehicle& vehicle, BusSet buses, std::FILE* out) : vehicle_(vehicle), out_(out) {
     fmt::print(out_, "$version Kestrel $end\n$timescale {} ns $end\n$scope module kestrel $end\n",
-               kTick.count());
+               tick_.count());
     for_each_node(buses, [&](BusId bus) {
       fmt::print(out_, "$var wire 1 {} {} $end\n", kLevelCodes.at(bus), kInterfaceNames.at(bus));
       fmt::print(out_, "$var wire 1 {} {}_error $end\n", kErrorCodes.at(bus), kInterfaceNames.at(bus));
@@ -69,15 +72,12 @@ class VcdWriter {
     if (attempt.start < drawn_until_.at(attempt.bus)) return;
     drawn_until_[attempt.bus] = end;
 
-    const bool undisturbed = attempt.sent && attempt.waveform.empty();
-    const can::Waveform wave = undisturbed ? can::waveform(attempt.frame) : attempt.waveform;
-    bool dominant = false;
-    for (int bit = 0; bit <= can::Waveform::kBits; ++bit) {
-      if (dominant == (bit < can::Waveform::kBits && wave.dominant(bit))) continue;
-      dominant = !dominant;
-      sorter.add(attempt.start + bit * bit_time_, {dominant ? '+' : '-', kLevelCodes[attempt.bus]});
-    }
-    if (const auto error = error_of(attempt, bit_time_)) {
+    bool was_dominant = false;
+    draw(attempt, [&](Nanos from_start, bool dominant) {
+      if (std::exchange(was_dominant, dominant) != dominant)
+        sorter.add(attempt.start + from_start, {dominant ? '+' : '-', kLevelCodes[attempt.bus]});
+    });
+    if (const auto error = error_of(attempt, vehicle_)) {
       add_span(sorter, kErrorCodes[attempt.bus], error->at - bit_time_, std::max(end, error->at));
     }
   }
@@ -99,17 +99,60 @@ class VcdWriter {
   }
 
  private:
+  // The record has one sample in each bit time of a disturbed attempt. So the frame's own bits are drawn for
+  // as long as they agree with those, and then the samples.
+  void draw(const record::Attempt& attempt, const auto& set_level) const {
+    const can::AnyBits bits = can::encode(attempt.view());
+    const can::Shape shape = can::shape_of(attempt.view());
+    const int ratio = vehicle_.framing.ratio;
+    const int intact = intact_bit_times(attempt);
+    for (int bit = 0; bit < bits.size && shape.bit_time_of(bit, ratio) < intact; ++bit)
+      set_level(start_of(bit, shape), !bits.levels[bit]);
+    for (int time = intact; time < can::Waveform::kBits; ++time)
+      set_level(time * bit_time_, attempt.waveform.dominant(time));
+    int end = std::max(intact, can::Waveform::kBits);
+    if (attempt.error != record::WireError::none && attempt.error_bit + kFlagBits >= can::Waveform::kBits) {
+      // The samples end before the error flag does.
+      if (attempt.error_bit >= end) set_level(end * bit_time_, false);
+      set_level(std::max(end, attempt.error_bit + 1) * bit_time_, true);
+      end = attempt.error_bit + 1 + kFlagBits;
+    }
+    set_level(end * bit_time_, false);
+  }
+
+  [[nodiscard]] int intact_bit_times(const record::Attempt& attempt) const {
+    const int whole = can::shape_of(attempt.view()).bit_times(vehicle_.framing.ratio);
+    if (attempt.sent && attempt.waveform.empty()) return whole;
+    const can::Waveform clean = can::sampled_waveform(attempt.view(), vehicle_.framing.ratio);
+    const int most = attempt.error == record::WireError::none ? whole : attempt.error_bit + 1;
+    for (int time = 0; time < std::min(most, can::Waveform::kBits); ++time) {
+      if (clean.dominant(time) != attempt.waveform.dominant(time)) return time;
+    }
+    return most;
+  }
+
+  // A real controller changes rate at the sample point of BRS, three quarters through it, and decoders rely
+  // on that.
+  [[nodiscard]] Nanos start_of(int bit, const can::Shape& shape) const {
+    const int ratio = vehicle_.framing.ratio;
+    if (!shape.is_fast(bit)) return shape.bit_time_of(bit, ratio) * bit_time_;
+    return (4 * shape.first_fast - 1) * bit_time_ / 4 +
+           (4 * (bit - shape.first_fast) + 1) * bit_time_ / (4 * ratio);
+  }
+
   void begin(Nanos at) {
     move_to(std::max(at, Nanos{0}));
     fmt::print(out_, "$dumpvars\n{}$end\n", at_rest_);
   }
 
   void move_to(Nanos at) {
-    if (at / kTick != now_ / kTick) fmt::print(out_, "#{}\n", at / kTick);
+    if (at / tick_ != now_ / tick_) fmt::print(out_, "#{}\n", at / tick_);
     now_ = at;
   }
 
-  Nanos bit_time_;
+  const vehicle::Vehicle& vehicle_;
+  Nanos bit_time_ = vehicle_.bit_time();
+  Nanos tick_ = vehicle_.framing.fd() ? kFdTick : kClassicTick;
   std::FILE* out_;
   std::string at_rest_;
   std::map<char, int> spans_;
@@ -120,7 +163,7 @@ class VcdWriter {
 }  // namespace
 
 void write_vcd(const record::Reader& run, const Window& window, std::FILE* out) {
-  VcdWriter writer(run.info().vehicle.bit_time(), window.buses, out);
+  VcdWriter writer(run.info().vehicle, window.buses, out);
   TimeSorter sorter;
   Outages outages;
   run.replay(outages, {.attempts = false, .to = window.to});

@@ -16,7 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 using Keys = std::vector<std::string_view>;
 
-constexpr int kLongestFrameBits = 157;  // 29-bit identifier, 8 bytes, worst stuffing
+// With a 29-bit identifier, the most bytes and the worst stuffing.
+constexpr int kLongestFrameBits = 157;
+constexpr int kLongestFdFrameBits = 733;
 constexpr Nanos kShortestRepeat = 100us;
 constexpr Nanos kShortestDrawnRepeat = 1ms;  // every node is asked how it stands
 constexpr int kMostOverlapping = 1000;
@@ -183,7 +185,8 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   fault.mid_frame = table.flag("mid_frame").value_or(false);
   fault.disk = read_choice(table, "disk", kDiskFateNames, fault.disk);
   fault.stuck = read_choice(table, "stuck", kStuckNames, fault.stuck);
-  fault.bit = table.integer("bit", -kLongestFrameBits, kLongestFrameBits - 1).value_or(0);
+  const int bits = vehicle.framing.fd() ? kLongestFdFrameBits : kLongestFrameBits;
+  fault.bit = table.integer("bit", -bits, bits - 1).value_or(0);
   fault.crash_sender = table.flag("crash_sender").value_or(false);
   fault.frame_error_rate = table.number("frame_error_rate", 0, 1).value_or(0);
   fault.last_bit_share = table.number("last_bit_share", 0, 1).value_or(0);

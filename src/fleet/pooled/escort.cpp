@@ -22,7 +22,7 @@ bool is_kill(std::string_view cause, std::string_view error) {
 void Escort::tap(const record::Attempt& attempt) {
   const std::array<std::int64_t, 2> head{attempt.start.count(), attempt.frame.id};
   digest_ = XXH3_64bits_withSeed(head.data(), sizeof head, digest_);
-  digest_ = XXH3_64bits_withSeed(attempt.frame.data.data(), attempt.frame.size(), digest_);
+  digest_ = XXH3_64bits_withSeed(attempt.view().data, attempt.view().size(), digest_);
 }
 
 void Escort::note(const record::Event& event) {
