@@ -18,6 +18,8 @@ using Misreading = std::vector<int>;
 std::optional<Misreading> three_flips(const can::Frame& frame);
 // As many as it takes to pass the check in a data frame's count too. Against a wide frame, three.
 std::optional<Misreading> misreading(const protocol::core::Plan& plan, const can::Frame& frame);
+// Those that change one bit in that byte of an FD frame, and its CRC to match.
+std::optional<Misreading> fd_misreading(can::FrameView frame, int byte);
 
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
 // If none of its frames allows that it tries the next few seeds, and failing those leaves the job alone.

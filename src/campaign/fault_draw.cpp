@@ -132,8 +132,8 @@ void FaultDraw::fill_aimed(Fault& fault) {
   if (fault.kind == burst) {
     fault.frames = random_.chance(0.5) ? random_.between(20, 50) : random_.between(1, 100);
   } else if (fault.kind == flip) {
-    fault.bit =
-        random_.chance(0.5) ? -random_.between(1, random_.chance(0.7) ? 3 : 12) : random_.between(0, 110);
+    fault.bit = random_.chance(0.5) ? -random_.between(1, random_.chance(0.7) ? 3 : 12)
+                                    : random_.between(0, 46 + 8 * vehicle_.framing.max_bytes);
     if (random_.chance(0.8)) fault.nodes = some_of(vehicle_.all_nodes());
   } else {
     fault.nodes = some_of(vehicle_.all_nodes());

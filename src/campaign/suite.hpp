@@ -39,11 +39,12 @@ struct Spec {
   std::vector<Variation> variations;
   bool no_random_faults = false;
   bool stock = false;  // the random vehicles have stock adapters
+  bool fd = false;     // they have CAN FD
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
-                                   variations, no_random_faults, stock)
+                                   variations, no_random_faults, stock, fd)
 
 class Suite {
  public:
@@ -94,6 +95,9 @@ class Suite {
   [[nodiscard]] vehicle::Proof limits_of(const vehicle::Vehicle& vehicle) const;
   [[nodiscard]] bool draws_everything() const {
     return spec_.scope == Scope::anything && spec_.kinds == every_kind();
+  }
+  [[nodiscard]] std::string_view shape_or(std::string_view usual) const {
+    return spec_.stock ? "stock" : spec_.fd ? "fd" : usual;
   }
   void strip(vehicle::Hardware& hardware) const;
   // What goes with any faults that have been drawn.

@@ -9,9 +9,9 @@
 
 namespace kestrel::campaign {
 
-inline constexpr auto kShapeNames =
-    std::to_array<std::string_view>({"hot-senders", "loop-rates", "sporadic", "same-tick", "small-frames",
-                                     "nodes-64", "streams-1000", "nodes-3", "slow-bus", "random", "stock"});
+inline constexpr auto kShapeNames = std::to_array<std::string_view>(
+    {"hot-senders", "loop-rates", "sporadic", "same-tick", "small-frames", "nodes-64", "streams-1000",
+     "nodes-3", "slow-bus", "random", "stock", "fd"});
 
 enum class Phases : std::uint8_t {
   urgent_slots,  // attitude streams are released in small groups at known offsets; other phases are unknown
@@ -26,6 +26,7 @@ struct Recipe {
   int crashes = 2;
   int omissions = 2;
   int bitrate = 1'000'000;
+  can::Framing framing{};
   int streams = 100;  // besides the attitude streams
   double load = 0.65;
   Phases phases = Phases::urgent_slots;

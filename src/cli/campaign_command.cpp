@@ -42,6 +42,7 @@ class CampaignCommand : public Command {
              "NAME=LOW..HIGH: each run holds that input of the plant at a value from the range"},
             baseline_argument(baseline_),
             {"--stock", &spec_.stock, "Draw vehicles that have stock adapters"},
+            {"--fd", &spec_.fd, "Draw vehicles that have CAN FD, and their data rates"},
             {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
             {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
             {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
@@ -130,6 +131,9 @@ class CampaignCommand : public Command {
       throw InputError("--no-random-faults and --vary need a vehicle file");
     if (spec_.stock && (!vehicle_.empty() || spec_.exhaustive || proof_))
       throw InputError("--stock draws its own vehicles, and takes no vehicle file, --exhaustive or --proof");
+    if (spec_.fd && (!vehicle_.empty() || spec_.exhaustive || proof_ || spec_.stock))
+      throw InputError(
+          "--fd draws its own vehicles, and takes no vehicle file, --exhaustive, --proof or --stock");
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);
