@@ -1,0 +1,120 @@
+"""CAN FD frames arrive whole at every kind of node, in the record, and in other tools."""
+
+import re
+import subprocess
+
+import can
+import pytest
+from runs import json_lines, summary_of
+
+FAULTS = """
+duration_s = 0.5
+fault = [
+  {kind = "flip", bus = "both", bit = 120, class = "attitude", at_ms = 30},
+  {kind = "pause", node = "imu-a", at_ms = 60, for_ms = 1},
+  {kind = "crash", node = "fc-b", at_ms = 100, mid_frame = true, restart_after_ms = 30, disk = "empty"},
+  {kind = "babble", node = "imu-b", own_frames = true, any_recent = true, at_ms = 300, for_ms = 40},
+]
+"""
+CALM = "--from-ms", 5, "--to-ms", 25, "--bus", "a"
+
+
+@pytest.fixture(scope="module")
+def files(root, tmp_path_factory):
+    scenario = tmp_path_factory.mktemp("fd") / "faults.toml"
+    scenario.write_text(FAULTS)
+    return root / "vehicles/lander.toml", scenario
+
+
+@pytest.fixture(scope="module")
+def run(kestrel, files):
+    folder = files[1].with_name("run")
+    kestrel("run", *files, "--in-process", "--out", folder)
+    return folder
+
+
+def tool(*command, **options):
+    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=300, **options).stdout
+
+
+def fd_frames(log):
+    """(identifier, data) of each, from a candump log or a trace."""
+    return [(int(name, 16), bytes.fromhex(data)) for name, data in re.findall(r"(\w+)##[13](\w*)", log)]
+
+
+@pytest.mark.parametrize("way", ["--transport shared", "--transport tcp", "--eager", "--every-bit"])
+def test_every_way_to_run_gives_the_same_frames_and_history(kestrel, files, run, tmp_path, way):
+    kestrel("run", *files, *way.split(), "--out", tmp_path / "run")
+    for reader in "export", "history":
+        lines, expected = (sorted(kestrel(reader, one).stdout.splitlines()) for one in (tmp_path / "run", run))
+        assert lines == expected
+
+
+def test_the_record_has_every_byte_that_the_wire_carried(kestrel, files, run, tmp_path):
+    traced = kestrel("run", *files, "--in-process", "--trace", "--out", tmp_path / "run")
+    lines = (traced.stdout + traced.stderr).partition("vehicle time 0")[2].splitlines()
+    on_wire = {frame for line in lines if "ERROR" not in line for frame in fd_frames(line)}
+    assert {8, 24, 32} <= {len(data) for _, data in on_wire}
+    assert on_wire <= set(fd_frames(kestrel("export", run).stdout))
+
+
+def test_a_babbler_repeats_whole_frames(kestrel, run):
+    before, during = (
+        set(fd_frames(kestrel("export", run, "--from-ms", start, "--to-ms", end).stdout))
+        for start, end in ((200, 299), (302, 340))
+    )
+    assert any(len(data) > 8 for _, data in before & during)
+
+
+def test_python_can_and_tshark_read_the_frames(kestrel, run, tmp_path):
+    for name in "run.log", "run.pcapng":
+        kestrel("export", run, *CALM, "--out", tmp_path / name)
+    expected = fd_frames((tmp_path / "run.log").read_text())
+    assert len(expected) > 50
+    read = [one for one in can.LogReader(tmp_path / "run.log") if one.is_fd and one.bitrate_switch]
+    assert [(one.arbitration_id, bytes(one.data)) for one in read] == expected
+    fields = "-Y", "canfd.flags.brs == 1", "-T", "fields", "-e", "can.id", "-e", "data.data"
+    rows = map(str.split, tool("tshark", "-r", tmp_path / "run.pcapng", *fields).splitlines())
+    assert [(int(name, 0), bytes.fromhex(data)) for name, data in rows] == expected
+
+
+def test_an_error_in_the_data_phase_is_placed_in_the_data(kestrel, run):
+    log = kestrel("export", run, "--from-ms", 30, "--to-ms", 35, "--bus", "a").stdout
+    assert re.findall(r"20000088#(\w+)", log) == ["0000010A00000000"]
+
+
+def test_sigrok_decodes_both_rates(kestrel, run, tmp_path):
+    kestrel("export", run, *CALM, "--out", tmp_path / "run.vcd")
+    decoder = "can:can_rx=can0:nominal_bitrate=1000000:fast_bitrate=4000000:sample_point=75"
+    text = tool("sigrok-cli", "-I", "vcd", "-i", tmp_path / "run.vcd", "-P", decoder, "-A", "can=fields")
+    decoded = [
+        (
+            int(re.findall(r"(?:Full |: )Identifier: (\d+)", frame)[-1]),
+            bytes.fromhex("".join(re.findall(r"Data byte \d+: 0x(\w\w)", frame))),
+        )
+        for frame in text.split("Start of frame")
+        if "Bit rate switch: 1" in frame
+    ]
+    assert decoded == fd_frames(kestrel("export", run, *CALM).stdout)
+
+
+def test_a_listener_decodes_and_judges_the_capture(kestrel, files, run, history_of, tmp_path):
+    kestrel("export", run, "--out", tmp_path / "run.log")
+    heard = json_lines(kestrel("decode", files[0], tmp_path / "run.log").stdout)
+    told = [line for line in history_of(run) if line.get("node") == "fc-a"]
+    heard, told = (
+        [(line["pos"], line["stream"], line["data"]) for line in lines if line["ev"] == "deliver"]
+        for lines in (heard, told)
+    )
+    assert heard == told and len(told) > 1000
+    kestrel("check", files[0], "--capture", tmp_path / "run.log")
+
+
+def test_a_campaign_draws_the_rates(kestrel, tmp_path):
+    drawn = [kestrel("generate", "--shape", "fd", "--seed", seed).stdout for seed in range(1, 13)]
+    assert len({re.search(r"data_bitrate = (\d+)", text)[1] for text in drawn}) > 2
+    options = "--fd", "--seeds", 8, "--kinds", "crash,flip", "--no-shrink"
+    printed = kestrel("campaign", *options, "--out", tmp_path / "out", status=None).stdout
+    summary = summary_of(tmp_path / "out")
+    assert "random vehicles with CAN FD" in printed and summary["runs"] == 8
+    assert [name for name in summary["failures"] if not name.startswith("timeliness/")] == []
