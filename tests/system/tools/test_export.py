@@ -1,14 +1,13 @@
 """`kestrel export`, read back by can-utils, python-can, tshark, sigrok and canmatrix."""
 
 import math
-import os
 import re
-import subprocess
 import tomllib
 
 import can
 import canmatrix.formats
 import pytest
+from outside_tools import tool, with_mended_decoder
 
 VEHICLE = """
 name = "small"
@@ -93,10 +92,6 @@ def run(kestrel, tmp_path_factory):
 def extended_run(kestrel, tmp_path_factory):
     """CANELy uses 29-bit identifiers and remote frames."""
     return make_run(kestrel, tmp_path_factory.mktemp("totcan"), "totcan", "duration_s = 0.2", 250_000)
-
-
-def tool(*command, **options):
-    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=120, **options).stdout
 
 
 def candump(kestrel, run, *options):
@@ -226,16 +221,6 @@ def test_sigrok_decodes_a_window(kestrel, request, which, bitrate, tmp_path):
     expected = [(int(line[2], 16), line[3].strip("R")) for line in candump(kestrel, folder, *window)]
     assert len(expected) > 10
     assert sigrok(tmp_path / "run.vcd", bitrate) == expected
-
-
-def with_mended_decoder(root, folder):
-    """As docs/tools.md says. Sigrok gives data to a remote frame, and CAN FD lengths to codes over 8."""
-    steps = re.search(
-        r"^cp -r /usr/share/libsigrokdecode.*\nsed .*", (root / "docs/tools.md").read_text(), re.M
-    )
-    folder.mkdir()
-    tool("sh", "-ec", steps[0], cwd=folder)
-    return os.environ | {"SIGROKDECODE_DIR": str(folder)}
 
 
 @pytest.mark.parametrize("protocol", ["kestrel", "edcan", "relcan", "totcan", "native"])
