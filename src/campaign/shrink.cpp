@@ -59,7 +59,8 @@ class Shrinker {
       thin_out(best_.scenario.faults, remove_faults);
       simplify_faults();
       name_victims();
-      if (has_programs(best_.vehicle)) continue;  // which may need any of its streams and nodes
+      // These may need any of its streams and nodes.
+      if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty()) continue;
       thin_out(best_.vehicle.streams, remove_streams);
       remove_nodes();
     } while (progress_);
@@ -135,6 +136,7 @@ class Shrinker {
     const int candidates = std::min(static_cast<int>(best_.vehicle.nodes.size()), kMostVictimsTried);
     for (std::size_t index = 0; index < best_.scenario.faults.size(); ++index) {
       const NodeId drawn = best_.scenario.faults[index].node;
+      if (best_.scenario.faults[index].segment) continue;
       if (drawn != vehicle::kAnyNode && drawn != vehicle::kLeaderNode) continue;
       for (NodeId node = 0; node < candidates; ++node) {
         if (attempt([&](sim::Job& job) { job.scenario.faults[index].node = node; })) break;

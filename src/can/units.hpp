@@ -20,6 +20,7 @@ using StreamId = std::uint16_t;  // index in the vehicle file
 using NodeSet = std::uint64_t;   // bit i is node i
 using BusId = std::uint8_t;      // 0 is bus a, 1 is bus b
 using BusSet = std::uint8_t;     // bit i is bus i
+using SegmentId = std::uint8_t;  // index in the vehicle file
 
 using ByteSpan = std::span<const std::uint8_t>;
 

@@ -174,12 +174,13 @@ std::string header_for(const vehicle::Vehicle& vehicle) {
   std::string digests;
   std::string functions;
   Labels labels;
-  for (std::size_t number = 0; number < names.size(); ++number) {
-    const vehicle::Stream& stream = vehicle.streams[number];
-    const std::string& name = names[number];
+  for (StreamId id = 0, number = 0; id < names.size(); ++id) {
+    const vehicle::Stream& stream = vehicle.streams[id];
+    if (stream.is_copy) continue;
+    const std::string& name = names[id];
     numbers += fmt::format(
         "enum {{ KESTREL_STREAM_{0} = {1}, KESTREL_BYTES_{0} = {2} }};  // {3}, from {4}\n", upper_case(name),
-        number, stream.bytes, literal(stream.name), literal(vehicle.nodes[stream.sender].name));
+        number++, stream.bytes, literal(stream.name), literal(vehicle.sender_name(id)));
     digests += fmt::format("      {}, \"{}\",\n", literal(stream.name), layout_digest(stream));
     if (stream.signals.empty()) continue;
     const std::vector<Member> members = members_of(stream);

@@ -35,24 +35,37 @@ void check_name(std::string_view name, std::string_view option) {
 class ImportCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"FILE", &file_, "A DBC file", kRequired},
-            {"--default-period", &period_ms_,
-             "Period in ms for messages without a cycle time; otherwise they are left out"},
-            {"--classes", &classes_,
-             "NAME=MS,...: a message gets the slowest class whose deadline is within its period"},
-            {"--computers", &options_.computers,
-             "NAME,...: 3 to 9 nodes that order and store messages; otherwise three are added"},
-            {"--default-sender", &options_.default_sender, "The node for messages that name no sender"},
-            {"--bitrate", &options_.bitrate, "In bit/s; otherwise the file's Baudrate or BS_, or 1000000"},
-            {"--encoding", &encoding_,
-             "The file's, such as GBK, CP932 (Shift-JIS) or UTF-16; otherwise UTF-8 or Windows-1252"},
-            {"--name", &options_.name, "The vehicle's name"}};
+    return {
+        {"FILE", &file_, "A DBC file", kRequired},
+        {"--default-period", &period_ms_,
+         "Period in ms for messages without a cycle time; otherwise they are left out"},
+        {"--classes", &classes_,
+         "NAME=MS,...: a message gets the slowest class whose deadline is within its period"},
+        {"--computers", &options_.computers,
+         "NAME,...: 3 to 9 nodes that order and store messages; otherwise three are added"},
+        {"--default-sender", &options_.default_sender, "The node for messages that name no sender"},
+        {"--bitrate", &options_.bitrate, "In bit/s; otherwise the file's Baudrate or BS_, or 1000000"},
+        {"--segment", &options_.segment, "Put the file's nodes on a segment of this name, as plain devices"},
+        {"--plain", &options_.plain, "NAME,...: put only these nodes on the segment"},
+        {"--gateways", &options_.gateways,
+         "NAME or NAME,NAME: the segment's; otherwise the first two computers"},
+        {"--segment-bitrate", &options_.segment_bitrate,
+         "In bit/s; otherwise the file's, which the main buses then do not take"},
+        {"--encoding", &encoding_,
+         "The file's, such as GBK, CP932 (Shift-JIS) or UTF-16; otherwise UTF-8 or Windows-1252"},
+        {"--name", &options_.name, "The vehicle's name"}};
   }
 
   int run() override {
     if (period_ms_) options_.default_period = from_ms(*period_ms_, "--default-period");
     for (const std::string& text : classes_) options_.classes.push_back(read_class(text));
     check_names();
+    if (!options_.plain.empty() && !options_.segment) options_.segment = "devices";
+    if (!options_.segment && (!options_.gateways.empty() || options_.segment_bitrate))
+      throw InputError("--gateways and --segment-bitrate need --segment or --plain");
+    if (const int rate = options_.segment_bitrate.value_or(vehicle::kMaxBitrate);
+        rate < vehicle::kLeastSegmentBitrate || rate > vehicle::kMaxBitrate)
+      throw InputError("--segment-bitrate must be from 10000 to 1000000");
     const int bitrate = options_.bitrate.value_or(vehicle::kMaxBitrate);
     if (bitrate < vehicle::kMinBitrate || bitrate > vehicle::kMaxBitrate) {
       throw InputError("--bitrate must be from 125000 to 1000000");
@@ -81,6 +94,7 @@ class ImportCommand : public Command {
     check_name(options_.name, "--name");
     check_name(options_.default_sender, "--default-sender");
     for (const std::string& name : options_.computers) check_name(name, "--computers");
+    for (const std::string& name : options_.gateways) check_name(name, "--gateways");
     for (const vehicle::MessageClass& each : options_.classes) {
       check_name(each.name, "--classes");
       if (std::ranges::count(options_.classes, each.name, &vehicle::MessageClass::name) > 1)

@@ -115,7 +115,10 @@ class Reader {
       throw Mistake{statement.line, fmt::format("a message has more than {} signals", vehicle::kMaxSignals)};
     std::vector<std::string_view> receivers;
     signals.push_back(read_signal(statement, receivers));
-    for (const std::string_view name : receivers) receivers_.emplace(name, &statement);
+    for (const std::string_view name : receivers) {
+      receivers_.emplace(name, &statement);
+      database_.messages[*current_].receivers.emplace(name);
+    }
   }
 
   void read_detail(const Statement& statement) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -63,6 +64,7 @@ struct Message {
   std::vector<std::string> senders{};  // without kNobody
   std::vector<Signal> signals{};
   Attributes attributes{};
+  std::set<std::string> receivers{};  // of any of its signals
 };
 
 struct Database {

@@ -25,10 +25,12 @@ class Importer {
 
   Import run() {
     vehicle_.name = options_.name;
-    choose_bitrate();
+    vehicle_.bitrate = options_.segment ? options_.bitrate.value_or(vehicle::kMaxBitrate)
+                                        : choose_bitrate(options_.bitrate, vehicle::kMinBitrate, "--bitrate");
     choose_removal();
     check_long_node_names();
     add_computers();
+    if (options_.segment) add_segment(*options_.segment);
     for (const Message& message : database_.messages) import_message(message);
     add_listeners();
     assign_classes();
@@ -50,9 +52,8 @@ class Importer {
 
   // Tools write the attribute and keep BS_ only as they found it, but a default may never have been looked
   // at.
-  void choose_bitrate() {
-    vehicle_.bitrate = options_.bitrate.value_or(vehicle::kMaxBitrate);
-    if (options_.bitrate) return;
+  int choose_bitrate(std::optional<int> given, int least, std::string_view option) {
+    if (given) return *given;
     struct Stated {
       std::string_view name;
       Attribute attribute;
@@ -63,21 +64,23 @@ class Importer {
         Stated{kBitrate, attribute, database_.attributes.quantity(kBitrate)},
         Stated{"BS_", database_.bit_timing, parse_real(database_.bit_timing.value).value_or(-1)}};
     if (attribute.is_default) std::swap(stated[0], stated[1]);
-    const auto usable = [](const Stated& one) {
-      return one.rate >= vehicle::kMinBitrate && one.rate <= vehicle::kMaxBitrate;
+    const auto usable = [&](const Stated& one) {
+      return one.rate >= least && one.rate <= vehicle::kMaxBitrate;
     };
-    if (const auto* chosen = std::ranges::find_if(stated, usable); chosen != stated.end())
-      vehicle_.bitrate = static_cast<int>(chosen->rate);
+    const auto* chosen = std::ranges::find_if(stated, usable);
+    const int bitrate = chosen != stated.end() ? static_cast<int>(chosen->rate) : vehicle::kMaxBitrate;
     for (const Stated& one : stated) {
-      if (one.attribute.value.empty() || one.rate == 0 || one.rate == vehicle_.bitrate) continue;
+      if (one.attribute.value.empty() || one.rate == 0 || one.rate == bitrate) continue;
       const std::string used =
-          vehicle_.bitrate == vehicle::kMaxBitrate ? "1 Mbit/s" : fmt::format("{} bit/s", vehicle_.bitrate);
-      remark(one.attribute.line, fmt::format("{} {} {}; using {}, unless --bitrate gives another", one.name,
-                                             one.rate < 0 ? shown(one.attribute.value) : one.attribute.value,
-                                             usable(one) ? "is not the file's only bit rate"
-                                                         : "is outside 125 kbit/s to 1 Mbit/s",
-                                             used));
+          bitrate == vehicle::kMaxBitrate ? "1 Mbit/s" : fmt::format("{} bit/s", bitrate);
+      remark(one.attribute.line,
+             fmt::format("{} {} {}; using {}, unless {} gives another", one.name,
+                         one.rate < 0 ? shown(one.attribute.value) : one.attribute.value,
+                         usable(one) ? "is not the file's only bit rate"
+                                     : fmt::format("is outside {} kbit/s to 1 Mbit/s", least / 1000),
+                         used, option));
     }
+    return bitrate;
   }
 
   // Life-signs go as often as the removal time demands, and at the default they would fill a slow bus.
@@ -104,14 +107,23 @@ class Importer {
     }
   }
 
+  [[nodiscard]] std::string usable_name(const std::string& given) const {
+    std::string name = long_node_name(given);
+    if (!vehicle::node_name_flaw(name)) return name;
+    std::replace(name.begin(), name.end(), '/', '_');
+    return "node-" + name;
+  }
+
+  [[nodiscard]] bool is_in_file(const std::string& name) const {
+    return std::ranges::any_of(database_.nodes, [&](const std::string& known) {
+      return known == name || long_node_name(known) == name;
+    });
+  }
+
   // By its short or long name. Nothing if the vehicle is full.
   std::optional<NodeId> node(const std::string& given) {
-    std::string name = long_node_name(given);
-    const auto flaw = vehicle::node_name_flaw(name);
-    if (flaw) {
-      std::replace(name.begin(), name.end(), '/', '_');
-      name.insert(0, "node-");
-    }
+    const std::string name = usable_name(given);
+    const auto flaw = vehicle::node_name_flaw(long_node_name(given));
     if (!vehicle_.find_node(name) && vehicle_.nodes.size() < kMaxNodes) {
       vehicle_.nodes.push_back({.name = name, .role = "ecu", .program = {}});
       if (flaw) remark(0, fmt::format("node {} becomes {}: {}", given, name, *flaw));
@@ -125,10 +137,7 @@ class Importer {
     if (names.empty()) names = {"computer-1", "computer-2", "computer-3"};
     for (const std::string& name : names) {
       vehicle_.nodes[node(name).value()].role = "computer";
-      const auto is_it = [&](const std::string& known) {
-        return known == name || long_node_name(known) == name;
-      };
-      if (std::ranges::none_of(database_.nodes, is_it)) {
+      if (!is_in_file(name)) {
         remark(0, fmt::format("added the computer {}; --computers can name the file's own nodes", name));
       }
     }
@@ -136,9 +145,46 @@ class Importer {
     vehicle_.bound.crashes = (static_cast<int>(vehicle_.nodes.size()) - 1) / 2;
   }
 
+  void add_segment(const std::string& name) {
+    vehicle::Segment& segment = vehicle_.segments.emplace_back();
+    segment.name = name;
+    segment.bitrate =
+        choose_bitrate(options_.segment_bitrate, vehicle::kLeastSegmentBitrate, "--segment-bitrate");
+    segment.omissions = vehicle_.bound.omissions;
+    segment.command_timeout = segment.usual_timeout();
+    if (options_.gateways.size() > 2) throw InputError("--gateways takes one node or two");
+    if (options_.gateways.empty()) segment.gateways = {0, 1};
+    for (const std::string& gateway : options_.gateways) segment.gateways.push_back(node(gateway).value());
+    for (const std::string& given : options_.plain) {
+      if (!is_in_file(given)) throw InputError(fmt::format("--plain: the file has no node {}", given));
+      if (vehicle_.find_node(usable_name(given)))
+        throw InputError(fmt::format("--plain: {} is a computer or a gateway", given));
+    }
+    for (const std::string& given : options_.plain.empty() ? database_.nodes : options_.plain) {
+      if (!vehicle_.find_node(usable_name(given)) && !device(given))
+        segment.devices.push_back({usable_name(given)});
+    }
+  }
+
+  [[nodiscard]] std::optional<vehicle::Station> device(const std::string& given) const {
+    return vehicle_.segments.empty() ? std::nullopt : vehicle_.find_device(usable_name(given));
+  }
+
+  // A message crosses the gateway if a device sends it, or receives any of its signals.
+  [[nodiscard]] std::optional<vehicle::Mapping> mapping_of(const Message& message) const {
+    vehicle::Mapping mapping{.stream = static_cast<StreamId>(vehicle_.streams.size())};
+    if (const auto sender = device(first_sender(message))) {
+      mapping.device = sender->station;
+      return mapping;
+    }
+    mapping.command = std::ranges::any_of(message.receivers,
+                                          [&](const std::string& name) { return device(name).has_value(); });
+    return mapping.command ? std::optional(mapping) : std::nullopt;
+  }
+
   void add_listeners() {
     for (const std::string& name : database_.nodes) {
-      if (!node(name))
+      if (!device(name) && !node(name))
         remark(0,
                fmt::format("node {} sends no stream and is dropped: the limit is {} nodes", name, kMaxNodes));
     }
@@ -167,13 +213,18 @@ class Importer {
     return name;
   }
 
+  [[nodiscard]] const std::string& first_sender(const Message& message) const {
+    return message.senders.empty() ? options_.default_sender : message.senders[0];
+  }
+
   NodeId sender_of(const Message& message) {
-    const std::string& name = message.senders.empty() ? options_.default_sender : message.senders[0];
+    const std::string& name = first_sender(message);
     if (std::any_of(message.senders.begin(), message.senders.end(),
                     [&](auto& other) { return other != name; })) {
       remark(message.line,
              fmt::format("{} has several senders; the stream goes to the first, {}", message.name, name));
     }
+    if (device(name)) return vehicle_.segments[0].gateways[0];
     const auto sender = node(name);
     if (!sender) throw Mistake{message.line, fmt::format("more than {} senders and computers", kMaxNodes)};
     return *sender;
@@ -186,6 +237,9 @@ class Importer {
       return leave_out(message, fmt::format("line {} has the same identifier", first_line));
     if (message.bytes > kMaxMessageBytes)
       return leave_out(message, fmt::format("over {} bytes ({})", kMaxMessageBytes, message.bytes));
+    const std::optional<vehicle::Mapping> mapping = mapping_of(message);
+    if (mapping && (!can_id || message.bytes > sizeof(can::Bytes)))
+      return leave_out(message, "it is no classic frame, so a segment cannot carry it");
     const auto timing = timing_of(message, options_.default_period, remarks_);
     if (!timing) return;
     if (vehicle_.streams.size() == kMaxStreams)
@@ -198,6 +252,7 @@ class Importer {
       remark(message.line,
              fmt::format("{} is marked CAN FD, but fits a classic frame and becomes one", message.name));
     }
+    if (mapping) vehicle_.segments[0].mappings.push_back(*mapping);
     vehicle::Stream& stream = vehicle_.streams.emplace_back();
     stream.name = stream_name(message);
     stream.sender = sender_of(message);

@@ -18,6 +18,11 @@ struct ImportOptions {
   std::string default_sender = "unassigned";
   std::vector<vehicle::MessageClass> classes;  // empty: a ladder of round deadlines
   std::vector<std::string> computers;          // empty: three are added
+  // With a name, the file describes a segment of plain devices.
+  std::optional<std::string> segment;
+  std::vector<std::string> plain;     // its devices; empty: every node that is no computer or gateway
+  std::vector<std::string> gateways;  // empty: the first two computers
+  std::optional<int> segment_bitrate;
 };
 
 struct Import {

@@ -19,7 +19,8 @@ bool is_line_of(const Line& line, int node) {
 
 bool is_fault_of(const Line& line, int node) {
   const auto* fault = std::get_if<record::Fault>(&line.what);
-  return fault != nullptr && fault->node == node;
+  return fault != nullptr ? fault->node == node
+                          : node == kNoNode && std::holds_alternative<OnSegment>(line.what);
 }
 
 // The first lines that differ, of those that belong to the node.

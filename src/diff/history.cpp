@@ -15,7 +15,7 @@ void Unseen::add(std::span<const record::Gap> gaps) {
 }
 
 History::History(const record::Reader& reader, const Unseen& unseen)
-    : unseen_(unseen), playback_(reader, *this, unseen.rest_of(reader)) {
+    : unseen_(unseen), format_(reader.info().vehicle), playback_(reader, *this, unseen.rest_of(reader)) {
   lives_.fill(1);
   totals_.streams.resize(reader.info().vehicle.streams.size());
 }
@@ -89,6 +89,15 @@ void History::on_fault(const record::Fault& fault) {
   if (unseen_.has(fault.at)) return;
   ++(fault.kind == record::FaultKind::omission ? totals_.omissions : totals_.other_faults);
   add(fault.at, 0, fault);
+}
+
+void History::on_segment(const record::SegmentLine& line) {
+  if (unseen_.has(line.at)) return;
+  if (line.kind == record::SegmentLine::Kind::fault) ++totals_.other_faults;
+  OnSegment printed;
+  format_.append(printed.text, line);
+  printed.text.pop_back();
+  add(line.at, 0, printed);
 }
 
 void History::note(const std::vector<record::ProgramFailure>& failures) {

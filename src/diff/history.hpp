@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "diff/line.hpp"
+#include "record/json_lines.hpp"
 #include "record/reader.hpp"
 
 namespace kestrel::diff {
@@ -86,6 +87,7 @@ class History final : record::Observer {
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;
   void on_fault(const record::Fault& fault) override;
+  void on_segment(const record::SegmentLine& line) override;
 
   bool read_on();
   void add(Nanos at, NodeSet nodes, const auto& what);
@@ -99,6 +101,7 @@ class History final : record::Observer {
   FirstDeliveries order_;
   Totals totals_;
   bool ended_ = false;
+  record::LineFormat format_;
   record::Playback playback_;  // last, since it calls on_part as it is made
 };
 

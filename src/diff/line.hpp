@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <string>
 #include <variant>
 
 #include "record/events.hpp"
@@ -16,11 +17,16 @@ struct Logged {
   record::HistoryEntry entry;
 };
 
+// A frame or fault on a segment, as the history prints it.
+struct OnSegment {
+  std::string text;
+};
+
 struct Line {
   Micros at{};
-  NodeSet nodes = 0;           // none for a fault
+  NodeSet nodes = 0;           // none for a fault, or on a segment
   std::uint32_t new_life = 0;  // only on the first line of a node's life after its first
-  std::variant<record::Event, Logged, record::Fault> what;
+  std::variant<record::Event, Logged, record::Fault, OnSegment> what;
 };
 
 }  // namespace kestrel::diff

@@ -35,6 +35,7 @@ class Pairing {
  private:
   [[nodiscard]] bool same(const record::Event& one, const record::Event& other) const;
   [[nodiscard]] bool same(record::Fault one, const record::Fault& other) const;
+  static bool same(const OnSegment& one, const OnSegment& other) { return one.text == other.text; }
 
   std::vector<Pair> nodes_;
   std::vector<Pair> streams_;

@@ -63,6 +63,8 @@ std::string words(const Vehicle& vehicle, const record::Fault& fault) {
   return line;
 }
 
+std::string words(const Vehicle& /*vehicle*/, const OnSegment& line) { return line.text; }
+
 std::string heading(int side, const record::Reader& run, const std::filesystem::path& folder) {
   const record::Extent extent = run.extent();
   return fmt::format("{}: {} ({}, protocol {}, seed {}, {:.3f} s{})\n", kLabels[side], folder.string(),
@@ -83,7 +85,11 @@ std::string own_nodes(int side, const Both<record::Reader>& runs) {
 
 std::string section(const Difference& difference, const Both<record::Reader>& runs) {
   const bool of_faults = difference.node.empty();
-  std::string text = of_faults ? fmt::format("\nThe faults first differ at {}:\n", when(difference.at))
+  const bool on_segment = std::ranges::any_of(difference.lines, [](const auto& line) {
+    return line && std::holds_alternative<OnSegment>(line->what);
+  });
+  std::string text = of_faults ? fmt::format("\nThe {} first differ at {}:\n",
+                                             on_segment ? "segments" : "faults", when(difference.at))
                                : fmt::format("\nThe nodes first differ at {}, on {}:\n", when(difference.at),
                                              difference.node);
   for (const int side : {0, 1}) {

@@ -7,9 +7,9 @@ namespace kestrel::firmware {
 
 // One thing that has happened. Times are on the board's own clock.
 struct Input {
-  enum class Kind : std::uint8_t { timer, event, synced, sync_failed, switch_off };
+  enum class Kind : std::uint8_t { timer, event, synced, sync_failed, switch_off, segment };
   Nanos now{};
-  can::Event event{};
+  can::Event event{};  // also for a segment, which is then its bus
   Kind kind = Kind::timer;
 };
 

@@ -64,6 +64,9 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
       sleeper.on_synced(now_);
       stack_->on_synced(now_, input.kind == Input::Kind::synced);
       break;
+    case Input::Kind::segment:
+      application_.on_segment(input.event);
+      return true;
     case Input::Kind::switch_off:
       if (!off_by_) wind_down();
       if (may_switch_off()) switch_off();
@@ -100,6 +103,7 @@ void Runner::on_deliver(node::Position first, std::span<const protocol::Entry> e
   while (!entries.empty()) {
     const std::size_t count = std::min(entries.size(), given.size());
     std::ranges::transform(entries.first(count), given.begin(), node::Entry::from);
+    merge_copies(std::span(given).first(count));
     application_.on_entries(first, std::span(given).first(count));
     first += count;
     entries = entries.subspan(count);

@@ -25,9 +25,12 @@ struct Client {
   Connection connection;
   ClientId id = 0;
   std::optional<BusId> bus{};
+  std::optional<SegmentId> segment{};
   bool raw = false;
   bool overflowed = false;
   std::uint64_t frames = 0;  // that it has sent
+
+  [[nodiscard]] bool has_opened() const { return bus || segment; }
 };
 
 template <class... Values>
@@ -49,11 +52,12 @@ class Gateway {
   Gateway& operator=(const Gateway&) = delete;
 
   void visit(sim::Simulation& simulation) {
+    simulation_ = &simulation;
     now_ = simulation.vehicle_time();
     admit_clients();
     for (Client& client : clients_) {
       // TCP holds back the frames of one that is not read.
-      if (!client.bus || node_.has_room(*client.bus, client.id)) read_requests(client);
+      if (has_room(client)) read_requests(client);
       client.connection.flush();
       if (client.connection.ended() && client.connection.cut_short() && client.frames > 0)
         report_reset(client);
@@ -67,11 +71,18 @@ class Gateway {
     if (clients_.empty()) return;
     // socketcand has no form for a remote frame that python-can reads, and does not echo to the sender.
     if (const auto seen = trace::frame_of(attempt, vehicle_); seen && !seen->frame.remote) {
-      broadcast(attempt.bus, frame_message(seen->frame, seen->at), origin);
+      broadcast(attempt.bus, {}, frame_message(seen->frame, seen->at), origin);
     }
     if (const auto error = trace::error_of(attempt, vehicle_); error && options_.forward_errors) {
-      broadcast(attempt.bus, error_message(error->frame.error_class, error->at), {});
+      broadcast(attempt.bus, {}, error_message(error->frame.error_class, error->at), {});
     }
+  }
+
+  void show_segment(const record::SegmentLine& line, segment::Outsider from) {
+    if (line.kind == record::SegmentLine::Kind::frame && !line.frame.remote)
+      broadcast({}, line.segment, frame_message(line.frame, line.at), from);
+    if (line.kind == record::SegmentLine::Kind::error && options_.forward_errors)
+      broadcast({}, line.segment, error_message(CAN_ERR_PROT | CAN_ERR_BUSERROR, line.at), {});
   }
 
   void finish() {
@@ -83,6 +94,11 @@ class Gateway {
   }
 
  private:
+  [[nodiscard]] bool has_room(const Client& client) const {
+    if (client.segment) return simulation_->segment(*client.segment).has_room();
+    return !client.bus || node_.has_room(*client.bus, client.id);
+  }
+
   void admit_clients() {
     while (clients_.size() < kMostClients) {
       link::Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
@@ -100,19 +116,20 @@ class Gateway {
   }
 
   void answer(Client& client, const Open& open) {
-    if (client.bus) {
+    if (client.has_opened()) {
       refuse(client, "a request", "a bus is open already");
       return;
     }
     client.bus = open.bus;
-    client.connection.reply(open.bus ? "< ok >" : "< error could not open bus >");
-    if (!open.bus) client.connection.close();
+    client.segment = vehicle_.find_segment(open.other);
+    client.connection.reply(client.has_opened() ? "< ok >" : "< error could not open bus >");
+    if (!client.has_opened()) client.connection.close();
   }
 
   void answer(Client& client, Bare request) {
     if (request == Bare::echo) {
       client.connection.reply(client.raw ? " < echo >" : "< echo >");
-    } else if (!client.bus) {
+    } else if (!client.has_opened()) {
       refuse(client, "a request", "no bus is open");
     } else {
       client.connection.reply("< ok >");
@@ -123,12 +140,15 @@ class Gateway {
 
   void answer(Client& client, const Send& send) {
     auto objection = client.bus ? node_.objection(send.frame) : "no bus is open";
+    if (client.segment) objection = simulation_->segment(*client.segment).objection(send.frame);
     if (!objection && send.may_be_remote && !options_.send_empty)
       objection =
           "python-can writes a remote frame and an empty one alike; --socketcand-empty sends both as data";
     ++client.frames;
     if (objection) {
       refuse(client, wire::format_frame(send.frame), *objection);
+    } else if (client.segment) {
+      simulation_->send_on_segment(*client.segment, send.frame, client.id);
     } else {
       node_.queue(*client.bus, send.frame, client.id);
     }
@@ -162,9 +182,10 @@ class Gateway {
                                       : fmt::format("< error {} >", cause));
   }
 
-  void broadcast(BusId bus, std::string_view message, std::optional<ClientId> except) {
+  void broadcast(std::optional<BusId> bus, std::optional<SegmentId> segment, std::string_view message,
+                 std::optional<ClientId> except) {
     for (Client& client : clients_) {
-      if (!client.raw || client.bus != bus || client.id == except) continue;
+      if (!client.raw || client.bus != bus || client.segment != segment || client.id == except) continue;
       if (client.connection.post(message) || std::exchange(client.overflowed, true)) continue;
       tell_user("client {} is not reading, and is missing frames", client.id);
     }
@@ -172,6 +193,7 @@ class Gateway {
 
   Options options_;
   vehicle::Vehicle vehicle_;
+  sim::Simulation* simulation_ = nullptr;
   std::unique_ptr<deploy::Deployment> deployment_;
   ForeignNode node_;
   link::Fd listener_;
@@ -189,7 +211,8 @@ sim::Attendant serve(const sim::Job& job, const Options& options) {
   const auto gateway = std::make_shared<Gateway>(job, options);
   return {.visit = std::bind_front(&Gateway::visit, gateway),
           .tap = std::bind_front(&Gateway::show, gateway),
-          .finish = std::bind_front(&Gateway::finish, gateway)};
+          .finish = std::bind_front(&Gateway::finish, gateway),
+          .segment_tap = std::bind_front(&Gateway::show_segment, gateway)};
 }
 
 }  // namespace kestrel::gateway

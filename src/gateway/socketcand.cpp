@@ -41,7 +41,7 @@ std::optional<std::uint32_t> hex(std::string_view word, int bits) {
 Request parse_open(std::string_view name) {
   if (name == "a" || name == trace::kInterfaceNames[0]) return Open{0};
   if (name == "b" || name == trace::kInterfaceNames[1]) return Open{1};
-  return Open{};
+  return Open{{}, std::string(name)};
 }
 
 Request parse_send(Words words, bool ends_with_empty_field) {
@@ -98,7 +98,8 @@ std::vector<Request> RequestParser::feed(std::string_view bytes) {
 // An empty payload leaves two spaces, which python-can needs.
 std::string frame_message(can::FrameView frame, Nanos at) {
   if (frame.fd()) {
-    return fmt::format(" < fdframe {} {:02X} {} {} >", wire::format_id(frame.bare()), frame.flags & ~can::kFdf, trace::format_timestamp(at), wire::format_data(frame));
+    return fmt::format(" < fdframe {} {:02X} {} {} >", wire::format_id(frame.bare()),
+                       frame.flags & ~can::kFdf, trace::format_timestamp(at), wire::format_data(frame));
   }
   return fmt::format(" < frame {} {} {} >", wire::format_id(frame.bare()), trace::format_timestamp(at),
                      wire::format_data(frame));

@@ -13,7 +13,8 @@
 namespace kestrel::gateway {
 
 struct Open {
-  std::optional<BusId> bus;  // empty if there is none of that name
+  std::optional<BusId> bus;
+  std::string other{};  // the name, if it is not that of a main bus
   bool operator==(const Open&) const = default;
 };
 struct Send {

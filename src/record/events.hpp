@@ -169,6 +169,30 @@ struct Attempt {
   }
 };
 
+// What happened on a segment of plain devices. Its nodes go by their stations. Records store these kinds.
+struct SegmentLine {
+  enum class Kind : std::uint8_t {
+    frame,  // at the end of its last bit, if any station took it for valid
+    error,  // an attempt that some station saw fail, at the end of its error frame
+    end,    // the submits have ended, and with them the devices' traffic and the gateways' timers
+    fault,
+  };
+  Nanos at{};
+  Nanos since{};  // frame: when a device queued it, or else `at`. error: the start of frame
+  can::Frame frame{};
+  NodeSet senders = 0;    // frame: only those that saw success
+  NodeSet receivers = 0;  // frame
+  // Of an error, as for an Attempt.
+  can::Waveform waveform{};
+  std::int16_t error_bit = 0;
+  WireError error = WireError::none;
+  SegmentId segment = 0;
+  Kind kind = Kind::frame;
+  Fault fault{};
+};
+inline constexpr auto kSegmentLineNames =
+    std::to_array<std::string_view>({"frame", "frame_error", "segment_end", "fault"});
+
 template <class Enum, std::size_t N>
 constexpr std::string_view name_of(Enum value, const std::array<std::string_view, N>& names) {
   return names.at(static_cast<std::size_t>(value));

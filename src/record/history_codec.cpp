@@ -6,7 +6,15 @@ namespace kestrel::record {
 namespace {
 
 // The tags below these are the kinds of Event.
-enum class Tag : std::uint8_t { life = kEventNames.size(), fault, entries, reference, body, holding };
+enum class Tag : std::uint8_t {
+  life = kEventNames.size(),
+  fault,
+  entries,
+  reference,
+  body,
+  holding,
+  segment
+};
 
 constexpr std::size_t kLongestBatch = 1 << 24;
 
@@ -23,6 +31,7 @@ void code_data(Io& io, can::Bytes& data, std::uint8_t size) {
 }  // namespace
 
 HistoryCodec::HistoryCodec(const vehicle::Vehicle& vehicle) : all_nodes_(vehicle.all_nodes()) {
+  for (const vehicle::Segment& segment : vehicle.segments) stations_.push_back(segment.all_stations());
   streams_.reserve(vehicle.streams.size());
   for (const vehicle::Stream& stream : vehicle.streams) {
     streams_.push_back(
@@ -121,7 +130,7 @@ void HistoryCodec::code_entry(Io& io, Position position, HistoryEntry& entry) {
 }
 
 template <class Io>
-void HistoryCodec::code_fault(Io& io, Fault& fault) {
+void HistoryCodec::code_fault(Io& io, Fault& fault, NodeSet nodes) {
   code_time(io, fault.at);
   io.near(Column::rare, fault.until, kNever);
   io.plain(Column::rare, fault.side);
@@ -137,7 +146,8 @@ void HistoryCodec::code_fault(Io& io, Fault& fault) {
   check_named(fault.kind, vehicle::kFaultKindNames);
   check_named(fault.ends, vehicle::kFaultKindNames);
   check_named(fault.disk, vehicle::kDiskFateNames);
-  if (fault.node != kNoNode) check_nodes(fault.node < kMaxNodes ? only(fault.node) : 0);
+  if (fault.node != kNoNode && (fault.node >= kMaxNodes || !contains(nodes, fault.node)))
+    throw_damaged("a node is out of range");
 }
 
 template <class Io>
@@ -149,6 +159,37 @@ void HistoryCodec::code_holding(Io& io, Holding& holding) {
   io.near(Column::rare, holding.end, holding.first);
   if (holding.kind > Holding::Kind::inventory) throw_damaged("a kind is out of range");
   check_nodes(holding.node < kMaxNodes ? only(holding.node) : 0);
+}
+
+template <class Io>
+void HistoryCodec::code_segment_line(Io& io, SegmentLine& line) {
+  io.plain(Column::rare, line.kind);
+  io.plain(Column::rare, line.segment);
+  check_named(line.kind, kSegmentLineNames);
+  if (line.segment >= stations_.size()) throw_damaged("a segment is out of range");
+  if (line.kind == SegmentLine::Kind::fault) {
+    code_fault(io, line.fault, stations_[line.segment]);
+    line.at = line.fault.at;
+    return;
+  }
+  code_time(io, line.at);
+  if (line.kind == SegmentLine::Kind::end) return;
+  can::Frame& frame = line.frame;
+  io.near(Column::number, line.since, line.at);
+  io.plain(Column::rare, frame.id);
+  io.plain(Column::rare, frame.extended);
+  io.plain(Column::rare, frame.remote);
+  io.plain(Column::rare, frame.dlc);
+  io.bytes(frame.data, frame.size());
+  io.plain(Column::rare, line.senders);
+  io.plain(Column::rare, line.receivers);
+  if (((line.senders | line.receivers) & ~stations_[line.segment]) != 0)
+    throw_damaged("a node is out of range");
+  if (line.kind == SegmentLine::Kind::frame) return;
+  io.plain(Column::rare, line.error);
+  io.plain(Column::rare, line.error_bit);
+  for (std::uint64_t& word : line.waveform.words) io.plain(Column::rare, word);
+  check_named(line.error, kWireErrorNames);
 }
 
 // Empty unless every one of those positions is known.
@@ -185,12 +226,17 @@ void HistoryCodec::put(ColumnWriter& out, Event event) {
 
 void HistoryCodec::put(ColumnWriter& out, Fault fault) {
   out.plain(Column::tag, Tag::fault);
-  code_fault(out, fault);
+  code_fault(out, fault, all_nodes_);
 }
 
 void HistoryCodec::put(ColumnWriter& out, Holding holding) {
   out.plain(Column::tag, Tag::holding);
   code_holding(out, holding);
+}
+
+void HistoryCodec::put(ColumnWriter& out, SegmentLine line) {
+  out.plain(Column::tag, Tag::segment);
+  code_segment_line(out, line);
 }
 
 void HistoryCodec::put(ColumnWriter& out, const Delivery& delivery) {
@@ -229,9 +275,13 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const
       Holding holding;
       code_holding(in, holding);
       observer.on_holding(holding);
+    } else if (tag == Tag::segment) {
+      SegmentLine line;
+      code_segment_line(in, line);
+      observer.on_segment(line);
     } else if (tag == Tag::fault) {
       Fault fault;
-      code_fault(in, fault);
+      code_fault(in, fault, all_nodes_);
       fault.renumber_class(classes);
       observer.on_fault(fault);
     } else {

@@ -19,6 +19,7 @@ class HistoryCodec {
   void put(ColumnWriter& out, const Delivery& delivery);
   void put(ColumnWriter& out, Fault fault);
   void put(ColumnWriter& out, Holding holding);
+  void put(ColumnWriter& out, SegmentLine line);
   // `classes` renumbers the classes that faults name.
   void get_all(ColumnReader& in, Observer& observer, std::span<const int> classes = {});
 
@@ -47,9 +48,11 @@ class HistoryCodec {
   template <class Io>
   void code_entry(Io& io, Position position, HistoryEntry& entry);
   template <class Io>
-  void code_fault(Io& io, Fault& fault);
+  void code_fault(Io& io, Fault& fault, NodeSet nodes);
   template <class Io>
   void code_holding(Io& io, Holding& holding);
+  template <class Io>
+  void code_segment_line(Io& io, SegmentLine& line);
 
   StreamState& state_of(StreamId stream);
   void check_nodes(NodeSet nodes) const;
@@ -64,6 +67,7 @@ class HistoryCodec {
   Position last_first_ = 0;
   NodeSet last_group_ = 0;
   NodeSet all_nodes_;
+  std::vector<NodeSet> stations_;  // by segment
   Nanos last_at_{};
 };
 

@@ -14,13 +14,15 @@ constexpr std::string_view kFault = "fault";
 std::vector<std::string_view> history_event_names() {
   std::vector<std::string_view> names(kEventNames.begin(), kEventNames.end());
   names.insert(names.end(), {kDeliver, kView, kFault});
+  std::ranges::remove_copy(kSegmentLineNames, std::back_inserter(names), kFault);
   return names;
 }
 
 bool HistoryFilter::wants(Nanos at, std::string_view event, StreamId stream,
                           std::span<const std::uint8_t> data) const {
   const auto allows = [](const auto& set, const auto& value) { return set.empty() || set.contains(value); };
-  if (at < query_.from || at >= query_.to || !allows(query_.events, event) || !allows(query_.streams, stream))
+  if (at < query_.from || at >= query_.to || !allows(query_.events, event) ||
+      !allows(query_.streams, vehicle_.original(stream)))
     return false;
   if (query_.signals.empty()) return true;
   return stream != kNoStream &&
@@ -70,6 +72,10 @@ void HistoryFilter::on_fault(const Fault& fault) {
   const bool of_wanted_node =
       query_.nodes == 0 || (fault.node != kNoNode && contains(query_.nodes, fault.node));
   if (of_wanted_node && wants(fault.at, kFault)) next_.on_fault(fault);
+}
+
+void HistoryFilter::on_segment(const SegmentLine& line) {
+  if (query_.nodes == 0 && wants(line.at, name_of(line.kind, kSegmentLineNames))) next_.on_segment(line);
 }
 
 }  // namespace kestrel::record

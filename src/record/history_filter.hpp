@@ -33,6 +33,7 @@ class HistoryFilter final : public Observer {
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
+  void on_segment(const SegmentLine& line) override;
   void on_progress(Nanos at) override;
 
  private:

@@ -12,6 +12,7 @@
 #include "record/json_lines.hpp"
 #include "record/sequencer.hpp"
 #include "vehicle/input_error.hpp"
+#include "wire/notation.hpp"
 
 namespace kestrel::record {
 namespace {
@@ -111,6 +112,7 @@ class Parser {
   }
 
   void add(const Line& line) {
+    if (line.has("segment")) return add_segment_line(line);
     const auto kind = line.choice<LineKind>("ev", kLineNames);
     const Nanos at = line.time("t");
     end_.at = std::max(end_.at, at);
@@ -134,20 +136,45 @@ class Parser {
   }
 
  private:
-  [[nodiscard]] NodeId node_named(const std::string& name) const {
-    const auto node = vehicle_.find_node(name);
+  void add_segment_line(const Line& line) {
+    const std::optional<SegmentId> segment = vehicle_.find_segment(line.text("segment"));
+    if (!segment) throw InputError("the vehicle has no segment " + json(line.text("segment")).dump());
+    SegmentLine made{.at = line.time("t"),
+                     .segment = *segment,
+                     .kind = line.choice<SegmentLine::Kind>("ev", kSegmentLineNames)};
+    end_.at = std::max(end_.at, made.at);
+    if (made.kind == SegmentLine::Kind::fault) {
+      made.fault = fault_of(line, made.at, segment);
+    } else if (made.kind != SegmentLine::Kind::end) {
+      made.frame = wire::parse_frame(line.text("frame"));
+      made.senders = nodes_of(line, "sent_by", segment);
+    }
+    if (made.kind == SegmentLine::Kind::frame) {
+      made.receivers = nodes_of(line, "heard_by", segment);
+      made.since = line.time(line.has("queued") ? "queued" : "t");
+    } else if (made.kind == SegmentLine::Kind::error) {
+      made.since = line.time("start");
+      made.error = line.choice<WireError>("error", kWireErrorNames);
+    }
+    sink_.add_segment_line(made);
+  }
+
+  // On a segment, these give stations.
+  [[nodiscard]] NodeId node_named(const std::string& name, std::optional<SegmentId> segment = {}) const {
+    const auto node = segment ? vehicle_.find_station(*segment, name) : vehicle_.find_node(name);
     if (!node) throw InputError("the vehicle has no node " + json(name).dump());
     return *node;
   }
 
-  [[nodiscard]] NodeSet nodes_of(const Line& line, const char* key) const {
+  [[nodiscard]] NodeSet nodes_of(const Line& line, const char* key,
+                                 std::optional<SegmentId> segment = {}) const {
     NodeSet nodes = 0;
-    for (const std::string& name : line.texts(key)) nodes |= only(node_named(name));
+    for (const std::string& name : line.texts(key)) nodes |= only(node_named(name, segment));
     return nodes;
   }
 
   [[nodiscard]] StreamId stream_of(const Line& line) const {
-    const std::string name = line.text("stream");
+    const std::string name = line.text("stream") + (line.has("via") ? '@' + line.text("via") : "");
     const auto found = streams_.find(name);
     if (found == streams_.end()) throw InputError("the vehicle has no stream " + json(name).dump());
     return found->second;
@@ -182,7 +209,7 @@ class Parser {
     return event;
   }
 
-  [[nodiscard]] Fault fault_of(const Line& line, Nanos at) const {
+  [[nodiscard]] Fault fault_of(const Line& line, Nanos at, std::optional<SegmentId> segment = {}) const {
     Fault fault{.at = at, .kind = line.choice<FaultKind>("kind", vehicle::kFaultKindNames)};
     for (const char* key : {"frame_error_rate", "factor"}) {
       if (line.has(key)) fault.factor = line.number(key);
@@ -191,12 +218,12 @@ class Parser {
       fault.ends = line.choice<FaultKind>("ends", vehicle::kFaultKindNames);
     if (line.has("frames")) fault.frames = line.count<std::int32_t>("frames");
     if (line.has("until")) fault.until = line.time("until");
-    if (line.has("node")) fault.node = node_named(line.text("node"));
+    if (line.has("node")) fault.node = node_named(line.text("node"), segment);
     if (line.has("bus"))
       fault.buses = (line.choice<BusSet>("bus", vehicle::kBusChoiceNames) + 1) & kBothBuses;
     if (line.has("disk")) fault.disk = line.choice<DiskFate>("disk", vehicle::kDiskFateNames);
     if (const std::string key(side_key(fault.kind)); line.has(key.c_str()))
-      fault.side = nodes_of(line, key.c_str());
+      fault.side = nodes_of(line, key.c_str(), segment);
     if (line.has("class"))
       fault.class_index = static_cast<std::int16_t>(vehicle_.find_class(line.text("class")).value_or(-1));
     return fault;

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "wire/notation.hpp"
+
 namespace kestrel::record {
 namespace {
 
@@ -35,6 +37,15 @@ void append_hex(std::string& out, std::string_view label, ByteSpan data) {
   out.append(label).append(digits.data(), 2 * data.size()) += '"';
 }
 
+void append_nodes(std::string& out, NodeSet nodes, std::span<const std::string> names) {
+  out += '[';
+  for_each_node(nodes, [&](NodeId node) {
+    if (out.back() != '[') out += ',';
+    out += node < names.size() ? names[node] : fmt::format("\"#{}\"", node);
+  });
+  out += ']';
+}
+
 std::string_view opening(const HistoryEntry& entry) {
   return entry.is_view() ? R"({"ev":"view")" : R"({"ev":"deliver")";
 }
@@ -51,6 +62,16 @@ LineFormat::LineFormat(const vehicle::Vehicle& vehicle)
       classes_(quoted_names(vehicle.classes)) {
   for (const vehicle::Stream& stream : vehicle.streams)
     signals_.push_back({stream.signals, quoted_names(stream.signals)});
+  for (std::size_t id = 0; id < vehicle.streams.size(); ++id) {
+    if (vehicle.streams[id].is_copy)
+      streams_[id] = streams_[id + 1] + R"(,"via":)" + nodes_[vehicle.streams[id].sender];
+  }
+  for (const vehicle::Segment& segment : vehicle.segments) {
+    Segment& names =
+        segments_.emplace_back(Segment{R"(,"segment":)" + nlohmann::json(segment.name).dump(), {}});
+    for (const NodeId gateway : segment.gateways) names.stations.push_back(nodes_[gateway]);
+    std::ranges::copy(quoted_names(segment.devices), std::back_inserter(names.stations));
+  }
 }
 
 void LineFormat::append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const {
@@ -82,20 +103,11 @@ void LineFormat::append_origin(std::string& out, Nanos at, NodeId node, std::uin
   append_number(out, R"(,"life":)", life);
 }
 
-void LineFormat::append_nodes(std::string& out, NodeSet nodes) const {
-  out += '[';
-  for_each_node(nodes, [&](NodeId node) {
-    if (out.back() != '[') out += ',';
-    out += node < nodes_.size() ? nodes_[node] : fmt::format("\"#{}\"", node);
-  });
-  out += ']';
-}
-
 void LineFormat::append_content(std::string& out, Position position, const HistoryEntry& entry) const {
   append_number(out, R"(,"pos":)", position);
   if (entry.is_view()) {
     out += R"(,"members":)";
-    append_nodes(out, entry.members());
+    append_nodes(out, entry.members(), nodes_);
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
     append_payload(out, entry);
@@ -131,18 +143,40 @@ void LineFormat::append(std::string& out, const Event& event) const {
   out += event.kind == EventKind::accept ? closing(event.late) : "}\n";
 }
 
-void LineFormat::append(std::string& out, const Fault& fault) const {
+void LineFormat::append(std::string& out, const SegmentLine& line) const {
+  const Segment& segment = segments_.at(line.segment);
+  if (line.kind == SegmentLine::Kind::fault)
+    return append_fault(out, line.fault, segment.stations, segment.field);
+  out.append(R"({"ev":")").append(name_of(line.kind, kSegmentLineNames)) += '"';
+  append_number(out, R"(,"t":)", micros(line.at));
+  out += segment.field;
+  if (line.kind != SegmentLine::Kind::end) {
+    out.append(R"(,"frame":")").append(wire::format_frame(line.frame)).append(R"(","sent_by":)");
+    append_nodes(out, line.senders, segment.stations);
+  }
+  if (line.kind == SegmentLine::Kind::frame) {
+    append_nodes(out.append(R"(,"heard_by":)"), line.receivers, segment.stations);
+    if (line.since != line.at) append_number(out, R"(,"queued":)", micros(line.since));
+  } else if (line.kind == SegmentLine::Kind::error) {
+    append_number(out, R"(,"start":)", micros(line.since));
+    out.append(R"(,"error":")").append(name_of(line.error, kWireErrorNames)) += '"';
+  }
+  out += "}\n";
+}
+
+void LineFormat::append_fault(std::string& out, const Fault& fault, std::span<const std::string> names,
+                              std::string_view place) const {
   const auto to = std::back_inserter(out);
-  fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}")", micros(fault.at), name_of(fault.kind));
+  fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}"{})", micros(fault.at), name_of(fault.kind), place);
   if (fault.kind == FaultKind::repair) fmt::format_to(to, R"(,"ends":"{}")", name_of(fault.ends));
-  if (fault.node != kNoNode) out.append(R"(,"node":)").append(nodes_.at(fault.node));
+  if (fault.node != kNoNode) out.append(R"(,"node":)").append(names[fault.node]);
   if (fault.buses != 0) {
     fmt::format_to(to, R"(,"bus":"{}")", vehicle::kBusChoiceNames.at((fault.buses & kBothBuses) - 1));
   }
   if (fault.until < kNever) append_number(out, R"(,"until":)", micros(fault.until));
   if (fault.side != 0) {
     fmt::format_to(to, R"(,"{}":)", side_key(fault.kind));
-    append_nodes(out, fault.side);
+    append_nodes(out, fault.side, names);
   }
   if (fault.kind == FaultKind::burst) append_number(out, R"(,"frames":)", fault.frames);
   if (fault.class_index >= 0) out.append(R"(,"class":)").append(classes_.at(fault.class_index));
@@ -168,6 +202,11 @@ void HistoryPrinter::on_event(const Event& event) {
 }
 
 void HistoryPrinter::on_fault(const Fault& fault) { format_.append(text_, fault); }
+
+void HistoryPrinter::on_segment(const SegmentLine& line) {
+  format_.append(text_, line);
+  if (text_.size() > kFlushBytes) flush();
+}
 
 // The lines of one delivery differ only in their origin and their content, so each is formatted once.
 void HistoryPrinter::on_delivery(const Delivery& delivery) {

@@ -24,7 +24,8 @@ class LineFormat {
   explicit LineFormat(const vehicle::Vehicle& vehicle);
 
   void append(std::string& out, const Event& event) const;
-  void append(std::string& out, const Fault& fault) const;
+  void append(std::string& out, const Fault& fault) const { append_fault(out, fault, nodes_, {}); }
+  void append(std::string& out, const SegmentLine& line) const;
   void append(std::string& out, const Batch& by, Position position, const HistoryEntry& entry) const;
   // A line of the agreed log, which has no time, node or late flag.
   void append_logged(std::string& out, Position position, const HistoryEntry& entry) const;
@@ -39,12 +40,20 @@ class LineFormat {
   void append_content(std::string& out, Position position, const HistoryEntry& entry) const;
   void append_payload(std::string& out, const auto& line) const;
   void append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const;
-  void append_nodes(std::string& out, NodeSet nodes) const;
+  // `place` is empty, or the field that names a segment.
+  void append_fault(std::string& out, const Fault& fault, std::span<const std::string> names,
+                    std::string_view place) const;
 
   // As JSON strings.
   std::vector<std::string> nodes_;
-  std::vector<std::string> streams_;
+  std::vector<std::string> streams_;  // a copy has its original's name, and then the field `via`
   std::vector<std::string> classes_;
+
+  struct Segment {
+    std::string field;
+    std::vector<std::string> stations;
+  };
+  std::vector<Segment> segments_;
 
   struct Signals {
     std::vector<vehicle::Signal> layouts;
@@ -62,6 +71,7 @@ class HistoryPrinter final : public Observer {
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
+  void on_segment(const SegmentLine& line) override;
   void on_progress(Nanos /*at*/) override { format_.bodies.clear(); }
   // Call after the last event.
   void flush();

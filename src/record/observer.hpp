@@ -39,6 +39,8 @@ class Observer {
   virtual void on_fault(const Fault& /*fault*/) {}
   // After the faults of its instant, and before the nodes' lines. Records up to 0.5.0 have none.
   virtual void on_holding(const Holding& /*holding*/) {}
+  // Among the faults of its instant, and so before the nodes' lines.
+  virtual void on_segment(const SegmentLine& /*line*/) {}
   virtual void on_attempts(std::span<const Attempt> /*attempts*/) {}
   // The attempts before time 0, at negative times. No promise is judged by them.
   virtual void on_boot(std::span<const Attempt> /*attempts*/) {}

@@ -18,6 +18,7 @@ class ScarceLines final : public Observer {
   void on_event(const Event& event) override { through(event.at).on_event(event); }
   void on_delivery(const Delivery& delivery) override { through(delivery.at).on_delivery(delivery); }
   void on_fault(const Fault& fault) override { through(fault.at - Nanos{1}).on_fault(fault); }
+  void on_segment(const SegmentLine& line) override { through(line.at - Nanos{1}).on_segment(line); }
   void on_progress(Nanos at) override { through(at - Nanos{1}).on_progress(at); }
   void on_end(const RunEnd& end) override { through(end.at).on_end(end); }
 

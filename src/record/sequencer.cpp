@@ -84,6 +84,13 @@ void Sequencer::add_ahead(const Fault& fault) {
                             .kind = Kind::fault});
 }
 
+void Sequencer::add_segment_line(const SegmentLine& line) {
+  pending_.items.push_back({.turn = {line.at, fault_count_++},
+                            .at = line.at,
+                            .index = append(pending_.segment_lines, {&line, 1}),
+                            .kind = Kind::segment});
+}
+
 // They take no turns among the nodes' lines, so they leave the order of the history alone.
 void Sequencer::add(const Holding& holding) {
   Turn& turn = holding_turns_.at(holding.node);
@@ -185,6 +192,7 @@ void Sequencer::release(Nanos before) {
   held_.entries.clear();
   held_.faults.clear();
   held_.holdings.clear();
+  held_.segment_lines.clear();
   held_.bodies.clear();
   rebuild_chains();
 }
@@ -207,6 +215,8 @@ void Sequencer::hold(Item item) {
   if (item.kind == Kind::event) item.index = append(held_.events, {&pending_.events[item.index], 1});
   if (item.kind == Kind::fault) item.index = append(held_.faults, {&pending_.faults[item.index], 1});
   if (item.kind == Kind::holding) item.index = append(held_.holdings, {&pending_.holdings[item.index], 1});
+  if (item.kind == Kind::segment)
+    item.index = append(held_.segment_lines, {&pending_.segment_lines[item.index], 1});
   if (item.kind == Kind::delivery) {
     item.index = append(held_.entries, {&pending_.entries[item.index], item.count});
   }
@@ -222,6 +232,9 @@ void Sequencer::emit(const Item& item) {
         break;
       case Kind::holding:
         observer->on_holding(pending_.holdings[item.index]);
+        break;
+      case Kind::segment:
+        observer->on_segment(pending_.segment_lines[item.index]);
         break;
       case Kind::life:
         observer->on_life(item.at, static_cast<NodeId>(std::countr_zero(item.nodes)),

@@ -34,6 +34,7 @@ class Sequencer {
   // For one that came before the lines that have been added since.
   void add_ahead(const Fault& fault);
   void add(const Holding& holding);
+  void add_segment_line(const SegmentLine& line);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }
   void add_boot(std::span<const Attempt> attempts) {
     for (Observer* observer : observers_) observer->on_boot(attempts);
@@ -47,7 +48,7 @@ class Sequencer {
   void cut_short(Nanos at);
 
  private:
-  enum class Kind : std::uint8_t { fault, life, event, delivery, holding };
+  enum class Kind : std::uint8_t { fault, life, event, delivery, holding, segment };
 
   // An item's place among its node's lines.
   struct Turn {
@@ -73,6 +74,7 @@ class Sequencer {
     std::vector<HistoryEntry> entries;
     std::vector<Fault> faults;
     std::vector<Holding> holdings;
+    std::vector<SegmentLine> segment_lines;
     Bodies bodies;
   };
 

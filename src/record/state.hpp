@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "can/frame.hpp"
 #include "record/columns.hpp"
 #include "record/saved.hpp"
 
@@ -45,6 +46,8 @@ class StateSaver {
       return value ? save(*value) : Json();
     } else if constexpr (shape::kIsA<Value, std::pair>) {
       return row(value.first, value.second);
+    } else if constexpr (std::is_same_v<Value, can::Frame>) {
+      return row(value.id, value.extended, value.remote, value.dlc, value.data);
     } else if constexpr (std::ranges::range<Value>) {
       Json::array_t items;
       items.reserve(value.size());
@@ -97,6 +100,8 @@ class StateLoader {
     } else if constexpr (shape::kIsA<Value, std::pair>) {
       load(from.at(0), value.first);
       load(from.at(1), value.second);
+    } else if constexpr (std::is_same_v<Value, can::Frame>) {
+      value = {from.at(0), from.at(1), from.at(2), from.at(3), made<can::Bytes>(from.at(4))};
     } else if constexpr (std::ranges::range<Value>) {
       load_items(from, value);
     } else {

@@ -154,6 +154,8 @@ void Writer::on_fault(const Fault& fault) {
 
 void Writer::on_holding(const Holding& holding) { state_->history.put(state_->history_columns, holding); }
 
+void Writer::on_segment(const SegmentLine& line) { state_->history.put(state_->history_columns, line); }
+
 void Writer::on_attempts(std::span<const Attempt> attempts) {
   constexpr std::size_t kAhead = 4;
   for (std::size_t i = 0; i < attempts.size(); ++i) {

@@ -50,6 +50,7 @@ class Writer final : public Observer {
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
   void on_holding(const Holding& holding) override;
+  void on_segment(const SegmentLine& line) override;
   void on_attempts(std::span<const Attempt> attempts) override;
   void on_boot(std::span<const Attempt> attempts) override;
   void on_progress(Nanos at) override;

@@ -93,16 +93,19 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
     if (fault.bus == BusChoice::any || fault.bus == BusChoice::b) fault.bus = BusChoice::a;
   }
   if (fault.bus == BusChoice::any) fault.bus = random.chance(0.5) ? BusChoice::a : BusChoice::b;
-  if (fault.kind == FaultKind::restart) return restart(fault, random);
+  if (fault.segment) fault.bus = BusChoice::a;  // its one cable
+  if (fault.kind == FaultKind::restart)
+    return fault.segment ? restart_devices(fault, random) : restart(fault, random);
   if (fault.kind == FaultKind::repair) return repair(fault);
   if (fault.node == vehicle::kAnyNode || fault.node == vehicle::kLeaderNode) {
-    fault.node = resolve(fault, random);
+    fault.node = fault.segment ? random.pick_node(living_devices(*fault.segment)) : resolve(fault, random);
     if (fault.node == kNoNode) return "no node that it could strike is running";
   }
   if (is_open(fault)) return "it is in force already";
   if (fault.every && is_on_bus(fault.kind) && !lasts(fault.kind) &&
-      engine_.wire().faults_waiting() >= kMostWaiting)
+      wire_of(fault).faults_waiting() >= kMostWaiting)
     return "too many faults are still waiting for their frames";
+  if (fault.segment && strikes_software(fault.kind)) return strike_device(fault);
   if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) return stall(fault, random);
   if (fault.kind == FaultKind::leave) return leave(fault);
   if (fault.kind == FaultKind::wrong_plan) return load_wrong_plan(fault);
@@ -148,14 +151,15 @@ NodeId Injector::leader() const {
 void Injector::strike_wire(const Fault& fault) {
   const record::Fault noted = line(fault);
   const auto stand = [&](const wire::Fault& standing) {
-    engine_.wire().inject(noted.buses, standing);
-    recorder_.add(noted);
+    wire_of(fault).inject(noted.buses, standing);
+    write_down(fault, noted);
     // With a length it ends by itself.
     if (!fault.length)
-      at_end_of(fault, [this, buses = noted.buses, standing] { engine_.wire().lift(buses, standing); });
+      at_end_of(fault,
+                [this, fault, buses = noted.buses, standing] { wire_of(fault).lift(buses, standing); });
   };
   const auto aim = [&](const wire::Fault& aimed) {
-    engine_.wire().inject(noted.buses, aimed, remember(fault));
+    wire_of(fault).inject(noted.buses, aimed, remember(fault));
   };
   switch (fault.kind) {
     case FaultKind::link_down:
@@ -217,11 +221,19 @@ void Injector::on_hit(const wire::Hit& hit) {
   record::Fault noted = line(fault);
   noted.at = hit.at;
   noted.buses = bus_bit(hit.bus);
-  if (fault.kind != FaultKind::burst) noted.side = hit.seen_by & vehicle_.all_nodes();
-  recorder_.add(noted);
+  if (fault.kind != FaultKind::burst)
+    noted.side = hit.seen_by &
+                 (fault.segment ? vehicle_.segments[*fault.segment].all_stations() : vehicle_.all_nodes());
+  write_down(fault, noted);
 }
 
 void Injector::on_kill(const wire::Kill& kill) {
+  if (kill.tag != kUnlisted && aimed_.at(kill.tag).segment) {
+    Fault fault = aimed_[kill.tag];
+    fault.mid_frame = false;
+    strike_device(fault);
+    return;
+  }
   if (contains(engine_.alive(), kill.node)) crash(kill.node, aimed_.at(kill.tag));
 }
 

@@ -14,7 +14,8 @@ bool is_ended_by(const Fault& repair, const Fault& open) {
   // Software that babbles cannot be mended on one bus and not on the other.
   const bool in_part =
       open.bus == BusChoice::both && vehicle::is_on_bus(open.kind) && open.kind != FaultKind::babble;
-  return repair.ends.value_or(open.kind) == open.kind &&
+  const bool anywhere = !repair.segment && repair.node == kNoNode && repair.bus == BusChoice::both;
+  return (anywhere || repair.segment == open.segment) && repair.ends.value_or(open.kind) == open.kind &&
          (repair.node == kNoNode || repair.node == open.node) &&
          (!repair.class_index || repair.class_index == open.class_index) &&
          (repair.bus == BusChoice::both || repair.bus == open.bus || in_part);
@@ -48,7 +49,7 @@ Injector::Miss Injector::repair(const Fault& fault) {
   for (const Open& open : ended) {
     record::Fault noted = line(open.fault);
     noted.ends = std::exchange(noted.kind, FaultKind::repair);
-    recorder_.add(noted);
+    write_down(open.fault, noted);
     open.end();
   }
   // What was on both buses stays on the one that was not repaired.

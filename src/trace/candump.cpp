@@ -11,14 +11,16 @@ namespace {
 
 void write_log(const record::Reader& run, const Window& window, std::uint8_t highest_code, std::FILE* out) {
   const Cuts cuts(run, window.from, window.to);
+  const vehicle::Vehicle rates = window.rates(run);
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
-    const std::string_view interface =
-        (cuts.hide(attempt) ? kCutInterfaceNames : kInterfaceNames).at(attempt.bus);
-    if (auto seen = frame_of(attempt, run.info().vehicle)) {
+    const std::string_view interface = !window.segment && cuts.hide(attempt)
+                                           ? kCutInterfaceNames.at(attempt.bus)
+                                           : window.interface(run, attempt.bus);
+    if (auto seen = frame_of(attempt, rates)) {
       if (!seen->frame.fd()) seen->frame.dlc = std::min(seen->frame.dlc, highest_code);
       sorter.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));
     }
-    if (const auto error = error_of(attempt, run.info().vehicle)) {
+    if (const auto error = error_of(attempt, rates)) {
       sorter.add(error->at,
                  fmt::format("{} {:08X}#{:02X}", interface, CAN_ERR_FLAG | error->frame.error_class,
                              fmt::join(error->frame.data, "")));

@@ -61,21 +61,25 @@ class Writer {
  public:
   explicit Writer(const vehicle::Vehicle& vehicle)
       : vehicle_(vehicle), messages_named_(names_.symbols(names_of(vehicle.streams), "stream")) {
-    const Symbols symbols = names_.symbols(names_of(vehicle.nodes), "node");
-    for (const vehicle::Node& node : vehicle.nodes) {
-      const auto& [brief, whole] = symbols.at(node.name);
+    auto nodes = names_of(vehicle.nodes);
+    for (const vehicle::Segment& segment : vehicle.segments)
+      std::ranges::copy(names_of(segment.devices), std::back_inserter(nodes));
+    const Symbols symbols = names_.symbols(nodes, "node");
+    for (const std::string& name : nodes) {
+      const auto& [brief, whole] = symbols.at(name);
       if (!whole.empty()) attribute(dbc::kNodeLongName, "BU_ " + brief, '"' + whole + '"');
       nodes_.push_back(brief);
+      senders_[name] = brief;
     }
   }
 
-  void add(const Stream& stream, vehicle::CanId can_id) {
+  void add(const Stream& stream, vehicle::CanId can_id, const std::string& sender) {
     const std::uint32_t id = can_id.value | (can_id.extended ? kExtendedFlag : 0);
     const std::string subject = fmt::format("BO_ {}", id);
     const auto& [brief, whole] = messages_named_.at(stream.name);
     const double period_ms = std::chrono::duration<double, std::milli>(stream.period).count();
     const std::size_t length = frame_length(stream.bytes);
-    messages_ += fmt::format("{} {}: {} {}\n", subject, brief, length, nodes_[stream.sender]);
+    messages_ += fmt::format("{} {}: {} {}\n", subject, brief, length, senders_.at(sender));
     comments_ += fmt::format("CM_ {} \"{}, class {}, every {} ms{}\";\n", subject, quotable(stream.name),
                              quotable(vehicle_.classes[stream.class_index].name), period_ms,
                              stream.min_gap ? " on average" : "");
@@ -198,6 +202,7 @@ BA_ "Baudrate" {12};
 
   const vehicle::Vehicle& vehicle_;
   std::vector<std::string> nodes_;
+  std::map<std::string, std::string> senders_;  // those symbols, by name
   DbcNames names_;
   Symbols messages_named_;
   bool has_fd_ = false;
@@ -212,14 +217,19 @@ BA_ "Baudrate" {12};
 
 }  // namespace
 
-void write_dbc(const record::Reader& run, const Window& /*window*/, std::FILE* out) {
+void write_dbc(const record::Reader& run, const Window& window, std::FILE* out) {
   const vehicle::Vehicle& vehicle = run.info().vehicle;
   const std::vector<vehicle::CanId> ids = identifiers_of(vehicle.streams);
   Writer writer(vehicle);
-  for (std::size_t index = 0; const Stream& stream : vehicle.streams) {
-    const vehicle::CanId id = ids[index++];
+  std::set<vehicle::CanId> written;
+  for (StreamId index = 0; index < vehicle.streams.size(); ++index) {
+    const Stream& stream = vehicle.streams[index];
+    if (stream.is_copy || (window.segment && vehicle.segments[*window.segment].mapping_of(index) == nullptr))
+      continue;
+    const vehicle::CanId id = window.segment ? stream.can_id.value_or(ids[index]) : ids[index];
+    if (!written.insert(id).second) continue;
     if (stream.bytes <= static_cast<int>(kLongestFdFrame)) {
-      writer.add(stream, id);
+      writer.add(stream, id, vehicle.sender_name(index));
     } else {
       fmt::print(stderr, "kestrel: {:?} fits no frame, and is left out\n", stream.name);
     }

@@ -83,8 +83,15 @@ std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& s
   std::vector<vehicle::CanId> ids;
   std::set<vehicle::CanId> taken;
   for (const vehicle::Stream& stream : streams) {
-    ids.push_back(
-        stream.can_id.value_or(vehicle::CanId{kFirstSpareId + static_cast<StreamId>(ids.size()), true}));
+    if (!ids.empty() && streams[ids.size() - 1].is_copy) {
+      ids.push_back(ids.back());
+      continue;
+    }
+    // Only streams that cross a gateway can have the same can_id.
+    const bool is_first =
+        stream.can_id && &*std::ranges::find(streams, stream.can_id, &vehicle::Stream::can_id) == &stream;
+    ids.push_back(is_first ? *stream.can_id
+                           : vehicle::CanId{kFirstSpareId + static_cast<StreamId>(ids.size()), true});
     if (taken.insert(ids.back()).second) continue;
     throw vehicle::InputError(fmt::format(
         "stream {} would share the identifier {:X} with one that has no can_id; give each its own",

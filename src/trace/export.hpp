@@ -12,6 +12,11 @@ struct Window {
   Nanos from{};
   Nanos to = kNever;
   BusSet buses = kBothBuses;
+  std::optional<SegmentId> segment{};  // in place of the main buses. Its one cable is bus 0.
+
+  // A vehicle that has only the bit rates of those buses.
+  [[nodiscard]] vehicle::Vehicle rates(const record::Reader& run) const;
+  [[nodiscard]] std::string_view interface(const record::Reader& run, BusId bus) const;
 };
 
 // A log as `candump -L` writes it.

@@ -37,7 +37,7 @@ std::string block(std::uint32_t type, const std::string& body, const std::string
   return pack(type, size) + content + pack(size);
 }
 
-std::string file_header() {
+std::string file_header(const record::Reader& run, const Window& window) {
   std::string bytes =
       block(kSectionHeader, pack(kByteOrderMagic, std::uint16_t{1}, std::uint16_t{0}, std::int64_t{-1}));
   for (const std::string_view name : kInterfaceNames) {
@@ -81,11 +81,12 @@ std::string explain(const record::Attempt& attempt) {
 }  // namespace
 
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out) {
+  const vehicle::Vehicle rates = window.rates(run);
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
-    if (const auto seen = frame_of(attempt, run.info().vehicle)) {
+    if (const auto seen = frame_of(attempt, rates)) {
       sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(seen->frame)));
     }
-    if (const auto error = error_of(attempt, run.info().vehicle)) {
+    if (const auto error = error_of(attempt, rates)) {
       const std::string content = socketcan(CAN_ERR_FLAG | error->frame.error_class, 8, error->frame.data);
       sorter.add(error->at,
                  packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));
@@ -94,7 +95,7 @@ void write_pcapng(const record::Reader& run, const Window& window, std::FILE* ou
   const auto write = [&](Nanos /*at*/, const std::string& bytes) {
     std::fwrite(bytes.data(), 1, bytes.size(), out);
   };
-  write({}, file_header());
+  write({}, file_header(run, window));
   TimeSorter().play(run, window, describe, write);
 }
 

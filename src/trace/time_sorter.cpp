@@ -1,5 +1,7 @@
 #include "trace/time_sorter.hpp"
 
+#include "trace/sighting.hpp"
+
 namespace kestrel::trace {
 namespace {
 
@@ -8,8 +10,9 @@ constexpr int kLongestAttemptBits = 5000;
 
 class AttemptFilter final : public record::Observer {
  public:
-  AttemptFilter(const Window& window, const std::function<void(const record::Attempt&)>& visit)
-      : window_(window), visit_(visit) {}
+  AttemptFilter(const Window& window, Nanos bit_time,
+                const std::function<void(const record::Attempt&)>& visit)
+      : window_(window), bit_time_(bit_time), visit_(visit) {}
 
   void on_attempts(std::span<const record::Attempt> attempts) override {
     for (const record::Attempt& attempt : attempts) {
@@ -18,23 +21,54 @@ class AttemptFilter final : public record::Observer {
     }
   }
   void on_boot(std::span<const record::Attempt> attempts) override { on_attempts(attempts); }
+  // A frame that only some stations kept is two attempts here: one that shows the frame, and one its error.
+  void on_segment(const record::SegmentLine& line) override {
+    const bool valid = line.kind == record::SegmentLine::Kind::frame;
+    if (line.segment != window_.segment || (!valid && line.kind != record::SegmentLine::Kind::error)) return;
+    const record::Attempt attempt{
+        .start = valid ? line.at - can::wire_length(line.frame) * bit_time_ : line.since,
+        .end = line.at + can::kIntermissionBits * bit_time_,
+        .frame = line.frame,
+        .error_bit = line.error_bit,
+        .error = line.error,
+        .waveform = line.waveform,
+        .sent = valid,
+        .accepted = valid};
+    on_attempts({&attempt, 1});
+  }
 
  private:
   const Window& window_;
+  Nanos bit_time_;
   const std::function<void(const record::Attempt&)>& visit_;
 };
 
 }  // namespace
 
+vehicle::Vehicle Window::rates(const record::Reader& run) const {
+  const vehicle::Vehicle& whole = run.info().vehicle;
+  vehicle::Vehicle rates;
+  rates.bitrate = segment ? whole.segments[*segment].bitrate : whole.bitrate;
+  if (!segment) rates.framing = whole.framing;
+  return rates;
+}
+
+std::string_view Window::interface(const record::Reader& run, BusId bus) const {
+  return segment ? run.info().vehicle.segments[*segment].name : kInterfaceNames.at(bus);
+}
+
 void for_each_attempt(const record::Reader& run, const Window& window,
                       const std::function<void(const record::Attempt&)>& visit) {
-  AttemptFilter filter(window, visit);
-  run.replay(filter, {.history = false, .from = window.from, .to = window.to});
+  AttemptFilter filter(window, window.rates(run).bit_time(), visit);
+  run.replay(filter, {.history = window.segment.has_value(),
+                      .attempts = !window.segment,
+                      .from = window.from,
+                      .to = window.to});
 }
 
 void TimeSorter::play(const record::Reader& run, const Window& window, const Describe& describe,
                       const Write& write) {
-  const Nanos horizon = kLongestAttemptBits * run.info().vehicle.bit_time();
+  const Nanos horizon = kLongestAttemptBits * window.rates(run).bit_time();
   for_each_attempt(run, window, [&](const record::Attempt& attempt) {
     describe(attempt, *this);
     release(attempt.start - horizon, write);

@@ -57,6 +57,11 @@ inline constexpr auto kScenarioKinds = [] {
 
 constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
 
+// The kinds that stop or start a node's software, and that a plain device can suffer too.
+constexpr bool strikes_software(FaultKind kind) {
+  return kind <= FaultKind::pause || kind == FaultKind::babble;
+}
+
 // The kinds that are in force for a time, and that `repair` can end.
 constexpr bool lasts(FaultKind kind) {
   using enum FaultKind;

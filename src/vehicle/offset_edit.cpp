@@ -25,14 +25,17 @@ std::string with_offsets(std::string text, const Vehicle& changed) {
   const toml::table document = parse_toml(text, "vehicle");
   std::vector<std::size_t> line_starts{0};
   for (std::size_t at = 0; (at = text.find('\n', at)) != std::string::npos;) line_starts.push_back(++at);
-  const auto byte_of = [&](const toml::source_position& place) {
-    return byte_at(text, line_starts[place.line - 1], place.column);
+  const auto byte_of = [&](const toml::source_position& where) {
+    return byte_at(text, line_starts[where.line - 1], where.column);
   };
   // From the end, so that no edit moves a place that is still needed.
+  auto place = static_cast<std::size_t>(std::ranges::count(changed.streams, false, &Stream::is_copy));
   for (std::size_t id = changed.streams.size(); id-- > 0;) {
+    if (changed.streams[id].is_copy) continue;
+    --place;
     const std::optional<Nanos> offset = changed.streams[id].offset;
     if (!offset || offset == before.streams[id].offset) continue;
-    const toml::table& stream = *document["stream"][id].as_table();
+    const toml::table& stream = *document["stream"][place].as_table();
     const std::string value = toml_time(*offset, std::chrono::milliseconds(1));
     const std::size_t after_period = byte_of(stream.at("period_ms").source().end);
     if (const toml::node* old = stream.get("offset_ms")) {

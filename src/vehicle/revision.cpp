@@ -84,6 +84,27 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
           kMaxStreams);
 }
 
+// The record is judged by its latest vehicle, so each frame on a segment must keep its meaning.
+void keep_segments(const Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
+  std::vector<Segment> segments = next.segments;
+  for (Segment& segment : segments) {
+    for (NodeId& node : segment.gateways) node = merged.find_node(next.nodes[node].name).value();
+    for (Mapping& mapping : segment.mappings) {
+      const auto same = std::ranges::find(merged.streams, next.streams[mapping.stream].name, &Stream::name);
+      mapping.stream = static_cast<StreamId>(same - merged.streams.begin());
+    }
+    std::ranges::sort(segment.mappings, {}, &Mapping::stream);
+  }
+  const auto keeps_id = [&](const Mapping& mapping) {
+    return merged.streams[mapping.stream].can_id == earlier.streams[mapping.stream].can_id;
+  };
+  const auto keeps_ids = [&](const Segment& segment) {
+    return std::ranges::all_of(segment.mappings, keeps_id);
+  };
+  require(segments == earlier.segments && std::ranges::all_of(segments, keeps_ids),
+          "a segment, its devices or the streams that cross it have changed");
+}
+
 // A stream or a node keeps the priority that its file was proved with. That needs no rank if the places
 // agree.
 void drop_needless_ranks(Vehicle& merged) {
@@ -117,6 +138,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);
+  keep_segments(merged, earlier, next);
   drop_needless_ranks(merged);
   merged.chains = next.chains;
   for (Chain& chain : merged.chains) {

@@ -65,6 +65,9 @@ struct Fault {
   bool any_recent = false;         // babble, with own_frames
   double factor = 1;               // surge
 
+  // If it strikes a segment or one of its devices. `node` and `nodes` are then stations of that segment.
+  std::optional<SegmentId> segment{};
+
   bool operator==(const Fault&) const = default;
 };
 

@@ -79,6 +79,19 @@ Grammar grammar_of(FaultKind kind) {
   return {};
 }
 
+// A segment has one cable, and its devices have no disks, classes or guardians.
+Grammar grammar_of(const Fault& fault) {
+  Grammar grammar = grammar_of(fault.kind);
+  if (!fault.segment) return grammar;
+  for (const std::string_view key : {"bus", "disk", "class", "newest", "any_recent", "crash_sender"}) {
+    std::erase(grammar.required, key);
+    std::erase(grammar.optional, key);
+  }
+  if (fault.kind == FaultKind::last_bit) std::erase(grammar.optional, "restart_after_ms");
+  grammar.optional.emplace_back("segment");
+  return grammar;
+}
+
 template <class Enum>
 Enum read_choice(const TomlTable& table, std::string_view key, std::span<const std::string_view> names,
                  Enum fallback) {
@@ -92,12 +105,35 @@ std::optional<FaultKind> read_kind(const TomlTable& table, std::string_view key)
   return index ? std::optional(kScenarioKinds.at(*index)) : std::nullopt;
 }
 
-NodeId read_node(const TomlTable& table, const Vehicle& vehicle) {
+// To name a device is to name its segment.
+std::optional<SegmentId> read_segment(const TomlTable& table, FaultKind kind, const Vehicle& vehicle) {
+  const std::optional<Station> device = vehicle.find_device(table.text("node").value_or(""));
+  const bool named = table.find("segment") != nullptr;
+  if (!device && !named) return std::nullopt;
+  if (!is_on_bus(kind) && !strikes_software(kind) && kind != FaultKind::repair)
+    table.fail("kind", fmt::format("a {} fault cannot strike a segment or a plain device", name_of(kind)));
+  return device && !named ? device->segment : segment_named(vehicle, table, "segment");
+}
+
+NodeId target_named(const Fault& fault, const Vehicle& vehicle, const TomlTable& table, std::string_view key,
+                    std::string_view name) {
+  if (!fault.segment) return node_named(vehicle, table, key, name);
+  const Segment& segment = vehicle.segments[*fault.segment];
+  const std::optional<NodeId> station = vehicle.find_station(*fault.segment, name);
+  if (!station)
+    table.fail(key, fmt::format("{} is not on segment {}", toml_string(name), toml_string(segment.name)));
+  if (strikes_software(fault.kind) && !contains(segment.device_stations(), *station))
+    table.fail("segment",
+               fmt::format("a {} strikes the whole gateway, so leave out segment", name_of(fault.kind)));
+  return *station;
+}
+
+NodeId read_node(const Fault& fault, const TomlTable& table, const Vehicle& vehicle) {
   const auto name = table.text("node");
   if (!name) return kNoNode;
   if (name == "any") return kAnyNode;
-  if (name == "leader") return kLeaderNode;
-  return node_named(vehicle, table, "node", *name);
+  if (name == "leader" && !fault.segment) return kLeaderNode;
+  return target_named(fault, vehicle, table, "node", *name);
 }
 
 void read_node_list(Fault& fault, const TomlTable& table, std::string_view key, const Vehicle& vehicle) {
@@ -106,7 +142,8 @@ void read_node_list(Fault& fault, const TomlTable& table, std::string_view key, 
     fault.rejecter_count = table.integer(key, 1, kMaxNodes).value_or(1);
     return;
   }
-  for (const std::string& name : table.texts(key)) fault.nodes |= only(node_named(vehicle, table, key, name));
+  for (const std::string& name : table.texts(key))
+    fault.nodes |= only(target_named(fault, vehicle, table, key, name));
   if (value != nullptr && fault.nodes == 0) table.fail(key, fmt::format("{} names no node", key));
 }
 
@@ -141,7 +178,8 @@ void check_repeats(const Fault& fault, const TomlTable& table) {
 }
 
 void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehicle) {
-  if (fault.kind == FaultKind::split && fault.nodes == vehicle.all_nodes()) {
+  const NodeSet all = fault.segment ? vehicle.segments[*fault.segment].all_stations() : vehicle.all_nodes();
+  if (fault.kind == FaultKind::split && fault.nodes == all) {
     table.fail("side", "side names every node, so nothing is cut off");
   }
   const bool on_disk = fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail ||
@@ -161,11 +199,13 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   table.require({"kind"});
   Fault fault;
   fault.kind = read_kind(table, "kind").value_or(fault.kind);
-  const Grammar grammar = grammar_of(fault.kind);
+  fault.segment = read_segment(table, fault.kind, vehicle);
+  const Grammar grammar = grammar_of(fault);
   Keys allowed{"kind", "at_ms", "at_power_on", "every_ms"};
   std::ranges::copy(grammar.required, std::back_inserter(allowed));
   std::ranges::copy(grammar.optional, std::back_inserter(allowed));
-  const TomlTable named = table.titled(fmt::format("a {} fault", name_of(fault.kind)));
+  const TomlTable named =
+      table.titled(fmt::format("a {} fault{}", name_of(fault.kind), fault.segment ? " on a segment" : ""));
   named.allow_only(allowed);
   named.require(grammar.required);
 
@@ -176,7 +216,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   }
   fault.every = table.long_time("every_ms", 1ms, 10us);
   fault.length = table.long_time("for_ms", 1ms);
-  fault.node = read_node(table, vehicle);
+  fault.node = read_node(fault, table, vehicle);
   fault.bus = read_choice(table, "bus", kBusChoiceNames, fault.bus);
   if (!grammar.node_list.empty()) read_node_list(fault, table, grammar.node_list, vehicle);
   if (table.find("class") != nullptr) fault.class_index = class_named(vehicle, table);
@@ -214,12 +254,15 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
     if (wanted) values.emplace_back(key, fmt::to_string(value));
   };
   std::vector<std::string> names;
-  for_each_node(fault.nodes, [&](NodeId node) { names.push_back(vehicle.nodes[node].name); });
+  const auto name = [&](NodeId node) {
+    return fault.segment ? vehicle.name_of({*fault.segment, node}) : vehicle.nodes[node].name;
+  };
+  for_each_node(fault.nodes, [&](NodeId node) { names.push_back(name(node)); });
   const std::string special = fault.node == kAnyNode ? "any" : "leader";
 
   put(fault.ends.has_value(), "ends", toml_string(name_of(fault.ends.value_or(fault.kind))));
-  put(fault.node != kNoNode, "node",
-      toml_string(fault.node < kMaxNodes ? vehicle.nodes[fault.node].name : special));
+  put(fault.node != kNoNode, "node", toml_string(fault.node < kMaxNodes ? name(fault.node) : special));
+  if (fault.segment) put(true, "segment", toml_string(vehicle.segments[*fault.segment].name));
   put(true, "bus", choice_text(fault.bus, kBusChoiceNames));
   put(fault.class_index.has_value(), "class",
       toml_string(vehicle.classes[fault.class_index.value_or(0)].name));
@@ -254,7 +297,7 @@ std::string word_value(std::string_view key, std::string_view value) {
     for (const auto name : std::views::split(value, ',')) names.emplace_back(name.begin(), name.end());
     return toml_list(names);
   }
-  if (key == "node" || key == "class") return toml_string(value);
+  if (key == "node" || key == "class" || key == "segment") return toml_string(value);
   if (numeric) return fmt::to_string(number);
   return value == "true" || value == "false" ? std::string(value) : toml_string(value);
 }
@@ -302,7 +345,7 @@ std::string fault_text(std::span<const std::string> words) {
 }
 
 std::string to_toml(const Fault& fault, const Vehicle& vehicle) {
-  const Grammar grammar = grammar_of(fault.kind);
+  const Grammar grammar = grammar_of(fault);
   std::string out = fmt::format("kind = \"{}\"\n", name_of(fault.kind));
   for (const auto& [key, value] : values_of(fault, vehicle)) {
     if (std::ranges::count(grammar.required, key) + std::ranges::count(grammar.optional, key) > 0) {

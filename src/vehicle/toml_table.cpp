@@ -205,8 +205,17 @@ std::string checked_name(const TomlTable& table, std::string_view key, std::stri
 NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key,
                   std::string_view name) {
   if (const auto node = vehicle.find_node(name)) return *node;
+  if (vehicle.find_device(name))
+    table.fail(key, toml_string(name) + " is a plain device, and is not on the main buses");
   table.fail(key, fmt::format("unknown node {}: vehicle {} has no [[node]] of that name", toml_string(name),
                               toml_string(vehicle.name)));
+}
+
+SegmentId segment_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key) {
+  const std::string name = table.text(key).value();
+  if (const auto segment = vehicle.find_segment(name)) return *segment;
+  table.fail(key, fmt::format("unknown segment {}: vehicle {} has no [[segment]] of that name",
+                              toml_string(name), toml_string(vehicle.name)));
 }
 
 int class_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key) {

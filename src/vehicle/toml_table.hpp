@@ -66,6 +66,7 @@ std::string checked_name(const TomlTable& table, std::string_view key, std::stri
 NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key,
                   std::string_view name);
 int class_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key = "class");
+SegmentId segment_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key);
 
 // Values as TOML text.
 std::string toml_string(std::string_view text);

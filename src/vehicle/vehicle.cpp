@@ -70,13 +70,55 @@ std::optional<int> Vehicle::find_class(std::string_view class_name) const {
   return static_cast<int>(found - classes.begin());
 }
 
+std::optional<SegmentId> Vehicle::find_segment(std::string_view segment_name) const {
+  const auto found = std::ranges::find(segments, segment_name, &Segment::name);
+  if (found == segments.end()) return std::nullopt;
+  return static_cast<SegmentId>(found - segments.begin());
+}
+
+std::optional<NodeId> Vehicle::find_station(SegmentId segment, std::string_view station_name) const {
+  for (NodeId station = 0; station < segments[segment].stations(); ++station) {
+    if (name_of({segment, station}) == station_name) return station;
+  }
+  return std::nullopt;
+}
+
+std::optional<Station> Vehicle::find_device(std::string_view device_name) const {
+  for (SegmentId id = 0; const Segment& segment : segments) {
+    const std::optional<NodeId> station = find_station(id, device_name);
+    if (station && contains(segment.device_stations(), *station)) return Station{id, *station};
+    ++id;
+  }
+  return std::nullopt;
+}
+
+const Text& Vehicle::name_of(Station station) const {
+  const Segment& segment = segments.at(station.segment);
+  return station.station < segment.gateways.size()
+             ? nodes[segment.gateways[station.station]].name
+             : segment.devices.at(station.station - segment.gateways.size()).name;
+}
+
+const Mapping* Vehicle::mapping_of(StreamId stream) const {
+  for (const Segment& segment : segments) {
+    if (const Mapping* mapping = segment.mapping_of(original(stream))) return mapping;
+  }
+  return nullptr;
+}
+
+const Text& Vehicle::sender_name(StreamId stream) const {
+  const Mapping* mapping = mapping_of(stream);
+  if (mapping == nullptr || mapping->command) return nodes[streams[stream].sender].name;
+  return name_of({mapping->segment, mapping->device});
+}
+
 double Vehicle::load(const Stream& stream) const {
   return stream.burst * framing.mean_message_bits(stream.bytes) / bitrate / Seconds(stream.period).count();
 }
 
 double Vehicle::application_load() const {
   double total = 0;
-  for (const Stream& stream : streams) total += stream.retired ? 0 : load(stream);
+  for (const Stream& stream : streams) total += stream.retired || stream.is_copy ? 0 : load(stream);
   return total;
 }
 

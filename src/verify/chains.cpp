@@ -7,6 +7,8 @@ Chains::Chains(CheckContext& context) : context_(context), steps_of_(context.veh
   for (std::size_t chain = 0; chain < context.vehicle.chains.size(); ++chain) {
     for (std::size_t index = 0; const StreamId stream : context.vehicle.chains[chain].streams) {
       steps_of_[stream].push_back(steps_.size());
+      if (stream > 0 && context.vehicle.streams[stream - 1].is_copy)
+        steps_of_[stream - 1].push_back(steps_.size());
       steps_.push_back({chain, index++});
     }
   }

@@ -92,6 +92,11 @@ void Checker::on_holding(const record::Holding& holding) {
   for (const auto& reading : readings_) reading->on_holding(holding);
 }
 
+void Checker::on_segment(const record::SegmentLine& line) {
+  advance(line.at);
+  for (const auto& reading : readings_) reading->on_segment(line);
+}
+
 void Checker::on_attempts(std::span<const record::Attempt> attempts) {
   for (const auto& reading : readings_) reading->on_attempts(attempts);
 }

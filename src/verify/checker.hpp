@@ -40,6 +40,7 @@ class Checker final : public record::Observer {
   void on_delivery(const record::Delivery& delivery) override;
   void on_fault(const record::Fault& fault) override;
   void on_holding(const record::Holding& holding) override;
+  void on_segment(const record::SegmentLine& line) override;
   void on_attempts(std::span<const record::Attempt> attempts) override;
   void on_progress(Nanos at) override { progress_ = at; }
   void on_end(const record::RunEnd& end) override;

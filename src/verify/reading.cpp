@@ -81,6 +81,7 @@ std::unique_ptr<Reading> Reading::copy() const {
   other->membership_ = membership_;
   other->leavers_ = leavers_;
   other->refill_ = refill_;
+  other->gateways_ = gateways_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
   return other;
@@ -121,6 +122,7 @@ void Reading::on_life(NodeId node, std::uint32_t life) {
 }
 
 void Reading::on_event(const record::Event& event) {
+  gateways_.on_event(event);
   Situation& situation = context_.situation;
   if (event.kind == record::EventKind::submit) {
     context_.rates.on_submit(event, situation);
@@ -144,6 +146,7 @@ void Reading::on_event(const record::Event& event) {
 }
 
 void Reading::on_delivery(const record::Delivery& delivery) {
+  gateways_.on_delivery(delivery);
   if (keeps_log_) refill_.on_delivery(delivery);
   leavers_.on_delivery(delivery);
   deliveries_->on_delivery(delivery);
@@ -156,6 +159,7 @@ void Reading::on_fault(const record::Fault& fault) {
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
   if (fault.kind == FaultKind::power_cycle) end_part(fault.at);
   leavers_.on_fault(fault);
+  gateways_.on_fault(fault);
   if (fault.node != kNoNode) {
     if (fault.kind == FaultKind::plan_refused) context_.verdict.plans_refused |= only(fault.node);
     if (fault.kind == FaultKind::crash) submits_.on_crash(only(fault.node));

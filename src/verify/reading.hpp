@@ -6,6 +6,7 @@
 
 #include "verify/block_digests.hpp"
 #include "verify/deliveries.hpp"
+#include "verify/gateways.hpp"
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
@@ -39,6 +40,7 @@ class Reading {
   void on_delivery(const record::Delivery& delivery);
   void on_fault(const record::Fault& fault);
   void on_holding(const record::Holding& holding);
+  void on_segment(const record::SegmentLine& line) { gateways_.on_segment(line); }
   void on_attempts(std::span<const record::Attempt> attempts);
   void on_end(const record::RunEnd& end);
   void finish(Nanos end, const RecoveredLog& log);
@@ -48,7 +50,7 @@ class Reading {
   [[nodiscard]] const BlockDigests& accepted() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
-                       refill_, next_sweep_);
+                       gateways_, refill_, next_sweep_);
 
  private:
   void end_part(Nanos at);
@@ -62,6 +64,7 @@ class Reading {
   Membership membership_{context_};
   Leavers leavers_{context_, submits_};
   Refill refill_{context_};
+  Gateways gateways_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;
 };

@@ -102,6 +102,38 @@ Json chains_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
 
 std::string millis_or_none(Nanos time) { return time > Nanos{0} ? millis(time) : "none"; }
 
+Json crossings_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  Json streams = Json::array();
+  for (const auto& [id, figures] : verdict.crossings) {
+    const vehicle::Mapping& mapping = *vehicle.mapping_of(id);
+    streams.push_back({{"name", vehicle.streams[id].name},
+                       {"segment", vehicle.segments[mapping.segment].name},
+                       {"kind", mapping.command ? "command" : "reading"},
+                       {"offered", figures.offered},
+                       {"crossed", figures.crossed},
+                       {"worst_us", micros(figures.slowest)}});
+  }
+  return streams;
+}
+
+std::string crossings_text(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  std::string text;
+  for (const vehicle::Segment& segment : vehicle.segments) {
+    Crossings readings;
+    Crossings commands;
+    for (const vehicle::Mapping& mapping : segment.mappings) {
+      const Crossings& one = verdict.crossings.at(mapping.stream);
+      Crossings& sum = mapping.command ? commands : readings;
+      sum = {sum.offered + one.offered, sum.crossed + one.crossed, std::max(sum.slowest, one.slowest)};
+    }
+    text += fmt::format("  segment   {}: {} readings sent and {} delivered, the slowest in {}\n",
+                        segment.name, readings.offered, readings.crossed, millis(readings.slowest));
+    text += fmt::format("            {} commands delivered and {} written, the slowest in {}\n",
+                        commands.offered, commands.crossed, millis(commands.slowest));
+  }
+  return text;
+}
+
 std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   const Tally& tally = verdict.tally;
   std::string text = fmt::format(
@@ -116,6 +148,7 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   }
   text += fmt::format("  bus load  a {:.1f}%, b {:.1f}%; {} omissions\n", 100 * total(verdict.load[0]),
                       100 * total(verdict.load[1]), tally.omissions);
+  text += crossings_text(info.vehicle, verdict);
   if (verdict.max_clock_error != Nanos{0})
     text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
   if (tally.group_restarts + tally.exclusions + tally.misled != 0) {
@@ -299,6 +332,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
     }
   }
   summary["chains"] = chains_json(info.vehicle, verdict);
+  if (!info.vehicle.segments.empty()) summary["crossings"] = crossings_json(info.vehicle, verdict);
   summary["promises"] = promises_json(verdict);
   summary["plans_refused"] = Json::array();
   for_each_node(verdict.plans_refused,

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -97,12 +98,22 @@ struct Refills {
   KESTREL_SAVED(replaced, whole, slowest, scarce);
 };
 
+// Of a stream that crosses a gateway.
+struct Crossings {
+  std::uint64_t offered = 0;  // frames that the device sent, or commands that were delivered
+  std::uint64_t crossed = 0;  // readings that were delivered, or frames that a gateway sent
+  Nanos slowest{};  // from the device's queue to the first delivery, or from there to the frame's end
+
+  KESTREL_SAVED(offered, crossed, slowest);
+};
+
 struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
   BreachTimes breach_times;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
   std::vector<StreamLatency> streams;
+  std::map<StreamId, Crossings> crossings;
   std::vector<ChainLatency> chains;   // none under a published protocol
   std::vector<TimedMessage> watched;  // those that the checker was asked to time, if they were delivered
   Nanos max_removal{};                // of a failed node or a babbler
@@ -140,7 +151,7 @@ struct Verdict {
   }
   [[nodiscard]] bool failed() const { return violations() != 0 || !program_failures.empty(); }
 
-  KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, chains,
+  KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, chains,
                        max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
                        refills, had_disks, uncompared, plans_refused, load, finished, end, program_failures);

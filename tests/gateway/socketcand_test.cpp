@@ -19,7 +19,7 @@ Request send(std::string_view frame) { return Send{wire::parse_frame(frame)}; }
 
 TEST(Socketcand, ReadsTheHandshake) {
   EXPECT_THAT(parse("< open can1 >< rawmode >\r\n<open a>< open eth0 >< echo >"),
-              ElementsAre(Open{1}, Bare::rawmode, Open{0}, Open{}, Bare::echo));
+              ElementsAre(Open{1}, Bare::rawmode, Open{0}, Open{{}, "eth0"}, Bare::echo));
 }
 
 TEST(Socketcand, ReadsSignedNumbersAsSavvyCanPrintsThem) {

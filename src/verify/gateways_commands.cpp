@@ -1,0 +1,135 @@
+// From the group to a device: the active gateway writes each command once, in order, unless its time runs
+// out.
+#include "verify/gateways.hpp"
+#include "wire/notation.hpp"
+
+namespace kestrel::verify {
+namespace {
+
+// A controller that is bus-off comes back after 128 times 11 idle bits.
+constexpr int kLongestSilenceBits = 1'600;
+
+}  // namespace
+
+void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry,
+                            Nanos at) {
+  const auto& streams = context_->vehicle.streams;
+  for (const vehicle::Mapping& other : segment_of(post).mappings) {
+    if (streams[other.stream].can_id == streams[entry.stream].can_id) lane_of(post, other).previous.reset();
+  }
+  if (entry.late) return;
+  if (mapping.repeat) lane_of(post, mapping).previous = entry.data;
+  if (post.active_since != kNever) return expect(post, entry.stream, entry.data, at);
+  for (Command& command : post.commands) {
+    if (streams[entry.stream].has_id_of(command.frame)) command.off_at = std::min(command.off_at, at);
+  }
+}
+
+void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at) {
+  const Nanos timeout = segment_of(post).command_timeout;
+  std::deque<Command>& commands = post.commands;
+  const Nanos longest_frame = can::Waveform::kBits * segment_of(post).bit_time();
+  while (!commands.empty() &&
+         std::max(commands.front().off_at, post.stalled_until) + slack(timeout) + longest_frame < at)
+    commands.pop_front();
+  commands.push_back({context_->vehicle.streams[stream].frame_with(data), at, at + timeout, false, stream});
+  // A full queue drops its oldest. After a stall it may also count one that has been sent.
+  if (commands.size() >= vehicle::kMaxWaitingCommands)
+    commands[commands.size() - vehicle::kMaxWaitingCommands].optional = true;
+}
+
+void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
+  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
+    const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
+    const std::optional<can::Bytes>& newest = lane_of(post, mapping).previous;
+    if (!mapping.repeat || !stream.is_carried_by(line.frame)) continue;
+    // It reads this only when its stall is over.
+    if (line.at <= post.stalled_until) lane_of(post, mapping).may_repeat = true;
+    if (line.at <= post.stalled_until || post.active_since == kNever || !post.alone || !newest ||
+        *newest == line.frame.data)
+      continue;
+    const bool may_follow =
+        std::ranges::any_of(post.commands, [&](const Command& one) { return stream.has_id_of(one.frame); });
+    if (may_follow) {
+      lane_of(post, mapping).may_repeat = true;
+    } else {
+      expect(post, mapping.stream, *newest, line.at);
+    }
+  }
+}
+
+bool Gateways::takes_up_repeat(Post& post, const record::SegmentLine& line) {
+  return std::ranges::any_of(segment_of(post).mappings, [&](const vehicle::Mapping& mapping) {
+    Lane& lane = lane_of(post, mapping);
+    return context_->vehicle.streams[mapping.stream].has_id_of(line.frame) &&
+           lane.previous == line.frame.data &&
+           std::exchange(lane.may_repeat, lane.may_repeat && line.kind == record::SegmentLine::Kind::error);
+  });
+}
+
+void Gateways::check_attempt(Post& post, const record::SegmentLine& line, Nanos start) {
+  // It may have crashed during the attempt.
+  const Timeline& timeline = context_->situation.timeline();
+  if (contains(timeline.at(start - kSameInstant).alive & ~timeline.throughout(start, line.at).alive,
+               post.node))
+    return;
+  // Two that send one identifier at once destroy each other's frames, and the line has only one of those.
+  if (line.kind == record::SegmentLine::Kind::error && !std::has_single_bit(line.senders)) return;
+  const auto fail = [&](Promise promise, const char* check, std::string_view why) {
+    blame(post, promise, check, line.at, fmt::format("wrote {}{}", wire::format_frame(line.frame), why));
+  };
+  post.neglected = {};
+  const Nanos leeway = slack(segment_of(post).command_timeout);
+  std::deque<Command>& commands = post.commands;
+  const auto own = std::ranges::find_if(commands, [&](const Command& command) {
+    return command.frame == line.frame && start <= std::max(command.off_at, post.stalled_until) + leeway;
+  });
+  // A sender can see success in an attempt that some receiver saw fail. Its frame has then been judged.
+  if (line.kind == record::SegmentLine::Kind::error && line.frame == post.written) return;
+  if (own == commands.end()) {
+    if (takes_up_repeat(post, line)) return;
+    if (line.frame == post.written) return fail(Promise::agreement, "command-repeated", " a second time");
+    return fail(Promise::agreement, "command-not-due", ", which was no command that it then had to write");
+  }
+  if (line.kind == record::SegmentLine::Kind::error) return;
+  const auto is_owed = [&](const Command& command) {
+    return !command.optional && command.off_at > start + leeway;
+  };
+  // If that one had been dropped, this was the next with the same bytes.
+  const auto twin = std::find_if(own, commands.end(),
+                                 [&](const Command& one) { return one.frame == line.frame && is_owed(one); });
+  if (twin != commands.end()) twin->optional = true;
+  const auto skipped = std::find_if(commands.begin(), own, is_owed);
+  if (skipped != own)
+    fail(Promise::order, "command-skipped",
+         " without the earlier command " + wire::format_frame(skipped->frame));
+  Crossings& figures = figures_of(own->stream);
+  ++figures.crossed;
+  figures.slowest = std::max(figures.slowest, line.at - own->given);
+  post.written = line.frame;
+  commands.erase(commands.begin(), own + 1);
+}
+
+void Gateways::note_idle(Post& post, Nanos until) {
+  const Cable& cable = cables_[post.segment];
+  const vehicle::Segment& segment = segment_of(post);
+  const Nanos leeway = slack(segment.command_timeout);
+  // A stall may have cost it a command that it still waits for, until that one's time is up.
+  const Nanos free =
+      std::max({cable.idle_since, cable.troubled_until, post.stalled_until + segment.command_timeout});
+  const auto first = std::ranges::find_if(post.commands, [&](const Command& command) {
+    return !command.optional && command.off_at - leeway > free;
+  });
+  if (first == post.commands.end() || cable.troubles > 0 || cable.ended || free > cable.idle_since)
+    post.neglected = {};
+  if (first == post.commands.end() || cable.troubles > 0 || cable.ended) return;
+  post.neglected +=
+      std::max(Nanos{0}, std::min(until, first->off_at - leeway) - std::max(free, first->given));
+  if (post.neglected <= kLongestSilenceBits * segment.bit_time() + 2 * leeway) return;
+  blame(post, Promise::no_silent_failure, "command-lost", first->given,
+        fmt::format("did not write {}, though the segment was free", wire::format_frame(first->frame)));
+  first->optional = true;
+  post.neglected = {};
+}
+
+}  // namespace kestrel::verify

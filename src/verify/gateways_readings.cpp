@@ -1,0 +1,97 @@
+// From a device to the group: a gateway submits the newest frame that it has heard, once, as soon as it may.
+#include "verify/gateways.hpp"
+
+namespace kestrel::verify {
+namespace {
+
+constexpr std::size_t kMostUnderWay = 1024;
+
+}  // namespace
+
+void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::SegmentLine& line) {
+  Lane& lane = lane_of(post, mapping);
+  const bool stalled = line.at <= post.stalled_until;
+  // The queue of a stalled gateway may overflow, so it is not known which frame it saw last.
+  const bool may_be_known = std::exchange(lane.unsure, stalled) && !mapping.counter.empty();
+  const bool repeated = std::exchange(lane.previous, line.frame.data) == line.frame.data &&
+                        !mapping.counter.empty() && !may_be_known;
+  if (stalled) {
+    for (Lane& each : post.lanes) each.owed_since = kNever;
+  }
+  if (repeated) return;
+  if (!stalled) {
+    std::erase_if(lane.fresh, [](const Heard& heard) { return heard.overtaken_at != kNever; });
+    for (Heard& heard : lane.fresh) heard.overtaken_at = line.at;
+    if (!may_be_known) lane.owed_since = std::min(lane.owed_since, line.at);
+  }
+  if (std::ssize(lane.fresh) > 2 * std::ptrdiff_t{context_->vehicle.hardware.rx_queue} + 2)
+    lane.fresh.pop_back();
+  lane.fresh.push_back({line.frame.data, line.since, line.at});
+}
+
+void Gateways::forget_heard_before(const Post& post, Lane& lane, Nanos at) {
+  lane.owed_since = kNever;
+  if (at > post.stalled_until)
+    std::erase_if(lane.fresh, [&](const Heard& heard) { return heard.at + kSameInstant <= at; });
+}
+
+void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const record::Event& submit) {
+  const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
+  Lane& lane = lane_of(post, mapping);
+  const auto fail = [&](const char* check, std::string_view why) {
+    blame(post, Promise::agreement, check, submit.at,
+          fmt::format("submitted a reading of {} {}", stream.name, why));
+  };
+  const Nanos gap = stream.min_gap.value_or(stream.period);
+  if (post.active_since == kNever) fail("reading-from-standby", "while it was not active");
+  // The gap is in vehicle time, which may leap after faults beyond the bound.
+  if (submit.at < lane.submitted_at + gap - slack(gap) &&
+      context_->situation.timely(lane.submitted_at, submit.at))
+    fail("reading-too-soon", "within min_gap_ms of the last");
+  const auto heard = std::ranges::find_if(lane.fresh, [&](const Heard& one) {
+    return one.data == submit.data && submit.at < one.overtaken_at + kSameInstant;
+  });
+  if (heard != lane.fresh.end()) {
+    std::deque<Heard>& under_way = under_way_[submit.stream];
+    if (under_way.size() == kMostUnderWay) under_way.pop_front();
+    if (submit.n == 0) under_way.clear();  // of an earlier life
+    under_way.push_back({.data = heard->data, .queued = heard->queued, .n = submit.n});
+    lane.fresh.erase(lane.fresh.begin(), heard + 1);
+  } else if (submit.data == lane.submitted || submit.data == lane.delivered) {
+    fail("reading-repeated", "that had been passed on already");
+  } else {
+    fail("reading-not-heard", "that was not the newest frame that it had heard");
+  }
+  lane.submitted = submit.data;
+  lane.submitted_at = submit.at;
+  lane.owed_since = kNever;
+}
+
+void Gateways::check_owed_readings(Post& post, Nanos now) {
+  if (post.leaving || post.active_since == kNever) return;
+  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
+    Lane& lane = lane_of(post, mapping);
+    if (lane.owed_since == kNever) continue;
+    const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
+    const Nanos gap = stream.min_gap.value_or(stream.period);
+    const Nanos due =
+        std::max({lane.owed_since, post.active_since, lane.submitted_at + gap, post.stalled_until});
+    if (now <= due + slack(gap)) continue;
+    blame(post, Promise::no_silent_failure, "reading-lost", due,
+          fmt::format("did not submit the reading of {} that it heard at {}", stream.name,
+                      millis(lane.owed_since)));
+    lane.owed_since = kNever;
+  }
+}
+
+void Gateways::time_reading(const record::HistoryEntry& entry, Nanos at) {
+  Crossings& figures = figures_of(context_->vehicle.original(entry.stream));
+  ++figures.crossed;
+  std::deque<Heard>& under_way = under_way_[entry.stream];
+  const auto heard = std::ranges::find(under_way, entry.data, &Heard::data);
+  if (heard == under_way.end()) return;
+  figures.slowest = std::max(figures.slowest, at - heard->queued);
+  under_way.erase(under_way.begin(), heard + 1);
+}
+
+}  // namespace kestrel::verify

@@ -1,0 +1,164 @@
+"""The checker catches each way in which a gateway could break its rules. Each test doctors one true history."""
+
+import json
+
+import pytest
+from pair import PAIR, scenario
+
+
+@pytest.fixture(scope="module")
+def true_history(kestrel, history_of, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("true")
+    faults = scenario(
+        folder,
+        'kind = "crash", node = "gw-a", at_ms = 303',
+        'kind = "babble", node = "battery", own_frames = true, at_ms = 100, for_ms = 250',
+        duration_s=0.5,
+    )
+    kestrel("run", PAIR, faults, "--in-process", "--out", folder / "run")
+    return history_of(folder / "run")
+
+
+def first(history, after=0, **fields):
+    def fits(line):
+        return all(str(line.get(key)).startswith(value) for key, value in fields.items())
+
+    return next(line for line in history if line["t"] > after and fits(line))
+
+
+def reading(history, after=100_000):
+    return first(history, after, ev="frame", segment="wheels", frame="181#")
+
+
+def command(history, after=100_000, frame="201#"):
+    return first(history, after, ev="frame", frame=frame)
+
+
+def nothing(history):
+    pass
+
+
+def changed_reading(history):
+    reading(history)["frame"] = "181#0000000000000000"
+
+
+def reading_of_a_deaf_gateway(history):
+    reading(history)["heard_by"].remove("gw-a")
+
+
+def ignored_reading(history):
+    angle = first(history, 100_000, ev="frame", frame="18FF0001#")
+    history.append(angle | {"t": angle["t"] + 25_000, "frame": "18FF0001#000000000000"})
+
+
+def stale_reading_of_a_babbler(history):
+    submit = first(history, 200_000, ev="submit", stream="battery.charge")
+    frame = first(history, ev="frame", frame="181#" + submit["data"].upper())
+    history.append(frame | {"t": submit["t"] - 2, "frame": "181#00000000"})
+
+
+def resubmit(history, submit, data):
+    old = submit["data"]
+    for line in history:
+        if line.get("data") == old:
+            line["data"] = data
+
+
+def retransmission_in_spite_of_a_counter(history):
+    one = reading(history)
+    reading(history, one["t"])["frame"] = one["frame"]
+    resubmit(history, first(history, one["t"], ev="submit", stream="wheel.speed"), one["frame"][4:].lower())
+
+
+def delivered_reading_again_at_the_takeover(history):
+    history.remove(reading(history, 303_000))
+    submit = first(history, ev="submit", node="gw-b", stream="wheel.speed")
+    resubmit(history, submit, reading(history, 293_000)["frame"][4:].lower())
+
+
+def newest_reading_dropped_at_the_takeover(history):
+    angle = first(history, ev="frame", frame="18FF0001#")
+    history.append(angle | {"t": 304_000, "frame": "18FF0001#000000000000", "heard_by": ["gw-b"]})
+
+
+def standby_submits_early(history):
+    first(history, ev="submit", node="gw-b", stream="wheel.speed")["t"] = reading(history, 303_000)["t"] + 5
+
+
+def no_least_gap(history):
+    frame = reading(history)
+    first(history, frame["t"] - 1, ev="submit", stream="wheel.speed")["t"] -= 3000
+    frame["t"] -= 3000
+
+
+def changed_command(history):
+    command(history)["frame"] = "201#0000000000000000"
+
+
+def command_twice(history):
+    history.append(command(history) | {"t": command(history)["t"] + 300})
+
+
+def standby_writes_too(history):
+    history.append(command(history) | {"t": command(history)["t"] + 300, "sent_by": ["gw-b"], "heard_by": []})
+
+
+def late_command_written(history):
+    first(history, 100_000, ev="deliver", node="gw-a", stream="fc-a.torque")["late"] = True
+
+
+def swapped_commands(history):
+    one = command(history, frame="601#")
+    other = command(history, one["t"], "601#")
+    one["frame"], other["frame"] = other["frame"], one["frame"]
+
+
+def unwritten_command(history):
+    history.remove(command(history, 400_000, "100#"))
+
+
+def no_repeat_at_the_takeover(history):
+    history.remove(command(history, 303_000))
+
+
+def command_after_its_timeout(history):
+    starved = first(history, 100_000, ev="deliver", node="fc-c", stream="fc-b.switch")
+    history.append(command(history, frame="100#") | {"t": 349_000, "frame": "100#" + starved["data"].upper()})
+
+
+@pytest.mark.parametrize(
+    "doctor, check",
+    [
+        (nothing, None),
+        (changed_reading, "agreement/reading-not-heard"),
+        (reading_of_a_deaf_gateway, "agreement/reading-not-heard"),
+        (stale_reading_of_a_babbler, "agreement/reading-not-heard"),
+        (retransmission_in_spite_of_a_counter, "agreement/reading-repeated"),
+        (delivered_reading_again_at_the_takeover, "agreement/reading-repeated"),
+        (standby_submits_early, "agreement/reading-from-standby"),
+        (no_least_gap, "agreement/reading-too-soon"),
+        (ignored_reading, "no_silent_failure/reading-lost"),
+        (newest_reading_dropped_at_the_takeover, "no_silent_failure/reading-lost"),
+        (changed_command, "agreement/command-not-due"),
+        (standby_writes_too, "agreement/command-not-due"),
+        (late_command_written, "agreement/command-not-due"),
+        (command_after_its_timeout, "agreement/command-not-due"),
+        (command_twice, "agreement/command-repeated"),
+        (swapped_commands, "order/command-skipped"),
+        (unwritten_command, "no_silent_failure/command-lost"),
+        (no_repeat_at_the_takeover, "no_silent_failure/command-lost"),
+    ],
+)
+def test_the_checker_catches(kestrel, true_history, tmp_path, doctor, check):
+    history = json.loads(json.dumps(true_history))
+    doctor(history)
+    history.sort(key=lambda line: line["t"])
+    (tmp_path / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in history))
+    result = kestrel(
+        "check", "--vehicle", PAIR, "--history", tmp_path / "history.jsonl", "--json", status=int(bool(check))
+    )
+    promises = json.loads(result.stdout)["promises"]
+    failed = {
+        f"{name}/{breach['check']}" for name, promise in promises.items() for breach in promise["first"]
+    }
+    assert check in failed if check else not failed
