@@ -51,6 +51,9 @@ class ImportCommand : public Command {
          "NAME or NAME,NAME: the segment's; otherwise the first two computers"},
         {"--segment-bitrate", &options_.segment_bitrate,
          "In bit/s; otherwise the file's, which the main buses then do not take"},
+        {"--data-bitrate", &options_.data_bitrate,
+         "Of CAN FD, in bit/s, or 0 for classic CAN; otherwise, if the file has FD messages, its "
+         "BaudrateCANFD or 2000000"},
         {"--encoding", &encoding_,
          "The file's, such as GBK, CP932 (Shift-JIS) or UTF-16; otherwise UTF-8 or Windows-1252"},
         {"--name", &options_.name, "The vehicle's name"}};

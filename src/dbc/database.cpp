@@ -19,6 +19,7 @@ struct Used {
   std::string_view owner;
 };
 constexpr auto kUsed = std::to_array<Used>({{kBitrate, ""},
+                                            {kDataBitrate, ""},
                                             {kNodeLongName, "BU_"},
                                             {kCycleTime, "BO_"},
                                             {kExactCycleTime, "BO_"},

@@ -17,6 +17,7 @@ inline constexpr std::uint32_t kExtendedFlag = 1U << 31;
 inline constexpr std::string_view kNobody = "Vector__XXX";
 
 inline constexpr std::string_view kBitrate = "Baudrate";
+inline constexpr std::string_view kDataBitrate = "BaudrateCANFD";
 inline constexpr std::string_view kNodeLongName = "SystemNodeLongSymbol";
 inline constexpr std::string_view kCycleTime = "GenMsgCycleTime";
 inline constexpr std::string_view kExactCycleTime = "KestrelCycleTime";  // with a fraction of a ms

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <set>
 
 #include "can/frame.hpp"
@@ -27,6 +28,7 @@ class Importer {
     vehicle_.name = options_.name;
     vehicle_.bitrate = options_.segment ? options_.bitrate.value_or(vehicle::kMaxBitrate)
                                         : choose_bitrate(options_.bitrate, vehicle::kMinBitrate, "--bitrate");
+    choose_framing();
     choose_removal();
     check_long_node_names();
     add_computers();
@@ -81,6 +83,31 @@ class Importer {
                          used, option));
     }
     return bitrate;
+  }
+
+  static bool is_marked_fd(const Message& message) {
+    return message.attributes.get(kFrameFormat).value.ends_with("_FD");
+  }
+
+  void choose_framing() {
+    constexpr int kUsualDataBitrate = 2'000'000;
+    const int bitrate = vehicle_.bitrate;
+    if (!options_.data_bitrate &&
+        (options_.segment || std::ranges::none_of(database_.messages, is_marked_fd)))
+      return;
+    const Attribute stated = database_.attributes.get(kDataBitrate);
+    double rate = options_.data_bitrate ? *options_.data_bitrate : parse_real(stated.value).value_or(-1);
+    if (rate == 0) return;
+    if (rate < 0 || rate > vehicle::kMaxDataBitrate || std::fmod(rate, bitrate) != 0) {
+      const std::string rule =
+          fmt::format("a whole multiple of {} bit/s, up to {}", bitrate, vehicle::kMaxDataBitrate);
+      if (options_.data_bitrate) throw InputError("--data-bitrate must be 0, or " + rule);
+      rate = kUsualDataBitrate - kUsualDataBitrate % bitrate;
+      remark(stated.line, fmt::format("there are CAN FD messages, but no {} that is {}; using {}, unless "
+                                      "--data-bitrate gives another",
+                                      kDataBitrate, rule, rate));
+    }
+    vehicle_.framing = vehicle::default_framing(static_cast<int>(rate) / bitrate);
   }
 
   // Life-signs go as often as the removal time demands, and at the default they would fill a slow bus.
@@ -244,11 +271,11 @@ class Importer {
     if (!timing) return;
     if (vehicle_.streams.size() == kMaxStreams)
       throw Mistake{message.line, fmt::format("more than {} streams", kMaxStreams)};
-    if (message.bytes > sizeof(can::Bytes)) {
+    if (!vehicle_.framing.fd() && message.bytes > sizeof(can::Bytes)) {
       remark(message.line,
              fmt::format("{} has {} bytes, and goes whole in {} classic frames", message.name, message.bytes,
                          can::Framing{}.frames_for(static_cast<int>(message.bytes))));
-    } else if (message.attributes.get(kFrameFormat).value.ends_with("_FD")) {
+    } else if (!vehicle_.framing.fd() && is_marked_fd(message)) {
       remark(message.line,
              fmt::format("{} is marked CAN FD, but fits a classic frame and becomes one", message.name));
     }

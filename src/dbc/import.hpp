@@ -14,6 +14,7 @@ namespace kestrel::dbc {
 struct ImportOptions {
   std::string name = "imported";
   std::optional<int> bitrate;
+  std::optional<int> data_bitrate;      // 0 for classic CAN
   std::optional<Nanos> default_period;  // for messages without a cycle time
   std::string default_sender = "unassigned";
   std::vector<vehicle::MessageClass> classes;  // empty: a ladder of round deadlines

@@ -20,23 +20,30 @@ constexpr int kBusyPatienceBits = 1'000'000;
 ForeignNode::ForeignNode(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment)
     : deployment_(deployment),
       node_(static_cast<NodeId>(vehicle.nodes.size())),
-      bit_time_(vehicle.bit_time()) {}
+      bit_time_(vehicle.bit_time()),
+      framing_(vehicle.framing) {}
 
-std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) const {
+std::optional<std::string_view> ForeignNode::objection(can::FrameView frame) const {
   if (node_ >= kMaxNodes) return "the buses have no room for a 65th node";
-  if (frame.base_id() >= can::kBaseIdCount) return "CAN forbids identifiers that begin with seven ones";
+  if (frame.bare().base_id() >= can::kBaseIdCount)
+    return "CAN forbids identifiers that begin with seven ones";
+  if (frame.fd() && !framing_.fd()) return "the vehicle has no data_bitrate, so it cannot carry CAN FD";
+  // The protocol's timeouts allow for no longer frame than its own.
+  if (frame.fd() && (frame.brs() ? framing_ : can::Framing{1}).worst_bits(frame.size(), frame.extended) >
+                        framing_.longest_bits())
+    return "it could outlast the vehicle's longest frame; set BRS, and keep to max_frame_bytes";
   // With any length: one identifier from two senders would collide.
   can::Frame variant{.id = frame.id, .extended = frame.extended};
-  bool assigned = deployment_.label(frame).purpose != deploy::Purpose::foreign;
+  bool assigned = deployment_.label(frame.head()).purpose != deploy::Purpose::foreign;
   for (; variant.dlc <= 8; ++variant.dlc)
     assigned |= deployment_.label(variant).purpose != deploy::Purpose::foreign;
   if (assigned) return "the identifier belongs to the protocol; 7E0 to 7EF are always free";
   return {};
 }
 
-void ForeignNode::queue(BusId bus, const can::Frame& frame, ClientId client) {
+void ForeignNode::queue(BusId bus, can::FrameView frame, ClientId client) {
   Lane& lane = lanes_.at(lane_of(bus));
-  lane.queue.push({frame, client, now_});
+  lane.queue.push({can::AnyFrame(frame), client, now_});
 }
 
 std::vector<Parcel> ForeignNode::feed(wire::Wire& wire, Nanos now) {
@@ -93,7 +100,7 @@ std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
   Tally& tally = tallies_.at(attempt.bus);
   const bool through = attempt.sent && attempt.accepted;
   ++(through ? tally.through : tally.failed);
-  if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
+  if (!lane.loaded || lane.loaded->frame.view() != attempt.view()) return {};
   (through ? tally.own_through : tally.own_failed) = true;
   if (through) lane.served_at = now_;
   lane.witnessed |= attempt.sent;

@@ -21,8 +21,8 @@ class ForeignNode {
   ForeignNode(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment);
 
   // Why this frame must not be sent, if so.
-  [[nodiscard]] std::optional<std::string_view> objection(const can::Frame& frame) const;
-  void queue(BusId bus, const can::Frame& frame, ClientId client);
+  [[nodiscard]] std::optional<std::string_view> objection(can::FrameView frame) const;
+  void queue(BusId bus, can::FrameView frame, ClientId client);
   // Returns the frames that it has given up on, because their bus held them up or no node got them.
   std::vector<Parcel> feed(wire::Wire& wire, Nanos now);
   // Call for every attempt. Returns the client whose frame it was.
@@ -62,6 +62,7 @@ class ForeignNode {
   const deploy::Deployment& deployment_;
   NodeId node_;
   Nanos bit_time_;
+  can::Framing framing_;
   Nanos now_{};
   Nanos stretch_from_{};
   std::array<Tally, kBusCount> tallies_;

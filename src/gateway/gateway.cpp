@@ -139,18 +139,20 @@ class Gateway {
   }
 
   void answer(Client& client, const Send& send) {
-    auto objection = client.bus ? node_.objection(send.frame) : "no bus is open";
+    const can::FrameView frame = send.fd.with(send.frame);
+    auto objection = client.bus ? node_.objection(frame) : "no bus is open";
     if (client.segment) objection = simulation_->segment(*client.segment).objection(send.frame);
+    if (client.segment && frame.fd()) objection = "a segment carries only classic frames";
     if (!objection && send.may_be_remote && !options_.send_empty)
       objection =
           "python-can writes a remote frame and an empty one alike; --socketcand-empty sends both as data";
     ++client.frames;
     if (objection) {
-      refuse(client, wire::format_frame(send.frame), *objection);
+      refuse(client, wire::format_frame(frame), *objection);
     } else if (client.segment) {
       simulation_->send_on_segment(*client.segment, send.frame, client.id);
     } else {
-      node_.queue(*client.bus, send.frame, client.id);
+      node_.queue(*client.bus, frame, client.id);
     }
   }
 

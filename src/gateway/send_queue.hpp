@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "can/frame.hpp"
+#include "can/any_frame.hpp"
 #include "can/units.hpp"
 
 namespace kestrel::gateway {
@@ -16,7 +16,7 @@ namespace kestrel::gateway {
 using ClientId = std::uint64_t;
 
 struct Parcel {
-  can::Frame frame;
+  can::AnyFrame frame;
   ClientId client = 0;
   Nanos queued_at{};
   std::string_view dropped_because{};

@@ -38,31 +38,51 @@ std::optional<std::uint32_t> hex(std::string_view word, int bits) {
   return static_cast<std::uint32_t>(value & (count - 1));
 }
 
+std::optional<std::uint32_t> decimal(std::string_view word) {
+  std::uint32_t value = 0;
+  const auto [end, error] = std::from_chars(word.begin(), word.end(), value);
+  return error == std::errc{} && end == word.end() ? std::optional(value) : std::nullopt;
+}
+
 Request parse_open(std::string_view name) {
   if (name == "a" || name == trace::kInterfaceNames[0]) return Open{0};
   if (name == "b" || name == trace::kInterfaceNames[1]) return Open{1};
   return Open{{}, std::string(name)};
 }
 
-Request parse_send(Words words, bool ends_with_empty_field) {
+// Of `fdsend`, the words are without the flags.
+Request parse_send(Words words, bool ends_with_empty_field, std::uint8_t flags = 0) {
   if (words.size() < 2) return Malformed{"send needs an identifier and a length"};
   const auto id = hex(words[0], 32);
   const bool flagged = id && (*id & CAN_EFF_FLAG) != 0;
   if (!id || (*id & ~CAN_EFF_FLAG) > CAN_EFF_MASK || (words[0].size() > 8 && !flagged))
     return Malformed{"the identifier is not hex up to 1FFFFFFF"};
-  const auto length = hex(words[1], 8);
-  if (!length || *length > 8) return Malformed{"the length is not 0 to 8, and CAN FD is not supported"};
+  const auto length = flags == 0 ? hex(words[1], 8) : decimal(words[1]);
+  if (flags == 0 && (!length || *length > 8))
+    return Malformed{"the length is not 0 to 8; CAN FD needs fdsend"};
+  if (!length || *length > can::kMaxFdBytes) return Malformed{"the length is not 0 to 64, in decimal"};
   if (words.size() - 2 != *length) {
     return Malformed{"the data does not match the length; socketcand cannot express a remote frame"};
   }
   // python-can before 4.2 does not pad, so a large identifier is extended at any width.
-  can::Frame frame{.id = *id & CAN_EFF_MASK, .extended = words[0].size() == 8 || *id > 0x7FF};
-  for (const std::string_view word : words.subspan(2)) {
+  can::AnyFrame frame(can::Frame{.id = *id & CAN_EFF_MASK,
+                                 .extended = words[0].size() == 8 || *id > 0x7FF,
+                                 .dlc = can::fd_length_code(static_cast<int>(*length))});
+  frame.flags = flags;
+  for (std::size_t next = 0; const std::string_view word : words.subspan(2)) {
     const auto byte = hex(word, 8);
     if (!byte) return Malformed{"a data byte is not hex up to FF"};
-    frame.data[frame.dlc++] = static_cast<std::uint8_t>(*byte);
+    frame.data[next++] = static_cast<std::uint8_t>(*byte);
   }
-  return Send{frame, frame.dlc == 0 && ends_with_empty_field};
+  return Send{frame.view().head(), frame.dlc == 0 && ends_with_empty_field, can::FdPart::of(frame)};
+}
+
+Request parse_fd_send(std::vector<std::string_view> words) {
+  const auto flags = words.size() > 3 ? hex(words[2], 3) : std::nullopt;
+  if (!flags) return Malformed{"fdsend needs an identifier, flags from 0 to 7 and a length"};
+  words.erase(words.begin() + 2);
+  return parse_send(Words(words).subspan(1), false,
+                    can::kFdf | (*flags & can::kBrs));  // ESI is the controller's
 }
 
 Request parse(std::string_view text) {
@@ -73,6 +93,7 @@ Request parse(std::string_view text) {
   if (words.size() == 1 && words[0] == "echo") return Bare::echo;
   if (words.size() == 2 && words[0] == "open") return parse_open(words[1]);
   if (!words.empty() && words[0] == "send") return parse_send(Words(words).subspan(1), text.ends_with("  "));
+  if (!words.empty() && words[0] == "fdsend") return parse_fd_send(words);
   return Malformed{"unknown command"};
 }
 

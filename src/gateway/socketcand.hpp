@@ -21,6 +21,7 @@ struct Send {
   can::Frame frame;
   // It has length 0 and then an empty data field, which is how python-can writes a remote frame too.
   bool may_be_remote = false;
+  can::FdPart fd{};
   bool operator==(const Send&) const = default;
 };
 enum class Bare : std::uint8_t { rawmode, bcmmode, echo };

@@ -116,6 +116,7 @@ BU_: {0}
 
 {1}{2}BA_DEF_ "BusType" STRING;
 BA_DEF_ "Baudrate" INT 0 1000000;
+BA_DEF_ "BaudrateCANFD" INT 0 10000000;
 BA_DEF_ BU_ "{3}" STRING;
 BA_DEF_ BO_ "{4}" STRING;
 BA_DEF_ BO_ "{5}" INT 0 2147483647;
@@ -125,6 +126,7 @@ BA_DEF_ SG_ "{9}" STRING;
 BA_DEF_ SG_ "{10}" FLOAT -1E+308 1E+308;
 BA_DEF_DEF_ "BusType" "";
 BA_DEF_DEF_ "Baudrate" 1000000;
+BA_DEF_DEF_ "BaudrateCANFD" 0;
 BA_DEF_DEF_ "{3}" "";
 BA_DEF_DEF_ "{4}" "";
 BA_DEF_DEF_ "{5}" 0;
@@ -134,11 +136,13 @@ BA_DEF_DEF_ "{9}" "";
 BA_DEF_DEF_ "{10}" 0;
 BA_ "BusType" "{11}";
 BA_ "Baudrate" {12};
+BA_ "BaudrateCANFD" {17};
 {13}{14}{15}{16})",
                        fmt::join(nodes_, " "), messages_, comments_, dbc::kNodeLongName, dbc::kLongName,
                        dbc::kCycleTime, dbc::kExactCycleTime, dbc::kFrameFormat, formats,
                        dbc::kSignalLongName, dbc::kSignalStartValue, has_fd_ ? "CAN FD" : "CAN",
-                       vehicle_.bitrate, attributes_, labels_, floats_, multiplexing_);
+                       vehicle_.bitrate, attributes_, labels_, floats_, multiplexing_,
+                       vehicle_.framing.ratio * vehicle_.bitrate);
   }
 
  private:

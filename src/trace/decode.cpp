@@ -141,7 +141,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
     signs_.on_frame(time(), seen, label);
     lost_vouches_.on_frame(now_, seen, label);
-    stack_->on_event(now_, {.at = now_, .started = now_, .frame = head, .flags = seen.frame.flags, .payload = seen.frame.fd() ? seen.frame.data.data() : nullptr});
+    stack_->on_event(now_, {.at = now_,
+                            .started = now_,
+                            .frame = head,
+                            .flags = seen.frame.flags,
+                            .payload = seen.frame.fd() ? seen.frame.data.data() : nullptr});
     const int data = label.stream ? 1 : 0;
     data_frames_ += data;
     if (!next_ || lost_) return;

@@ -8,7 +8,9 @@ using deploy::Purpose;
 
 void LostVouches::on_frame(Nanos at, const Captured& seen, const deploy::FrameLabel& label) {
   const can::Frame frame = seen.frame.view().head();
-  const int bits = (seen.frame.fd() ? framing_ : can::Framing{}).least_bits(seen.frame.size(), frame.extended) + framing_.least_bits(protocol::core::kVouch.size);
+  const int bits =
+      (seen.frame.fd() ? framing_ : can::Framing{}).least_bits(seen.frame.size(), frame.extended) +
+      framing_.least_bits(protocol::core::kVouch.size);
   const bool room = at - std::exchange(last_at_, at) >= bits * bit_;
   const bool vouch = label.purpose == Purpose::vote;
   if (tap_.confirmed() != round_.after) round_ = {tap_.confirmed()};

@@ -17,7 +17,8 @@ class LostVouches {
       : tap_(tap),
         computers_(vehicle.computers()),
         mailboxes_(vehicle.hardware.tx_mailboxes),
-        bit_(vehicle.bit_time()), framing_(vehicle.framing) {}
+        bit_(vehicle.bit_time()),
+        framing_(vehicle.framing) {}
 
   // Before the listener has the frame.
   void on_frame(Nanos at, const Captured& seen, const deploy::FrameLabel& label);

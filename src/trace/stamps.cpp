@@ -17,7 +17,8 @@ constexpr int kSlackBits = 30;
 Stamps::Mended Stamps::mend(const Captured& seen, std::optional<Nanos> next) {
   const Nanos at = seen.at + shift_;
   const Nanos after = next ? *next + shift_ : at;
-  const Nanos soonest = last_ ? *last_ + can::shape_of(seen.frame).bit_times(data_ratio_) * bit_time_ : std::min(at, after);
+  const Nanos soonest =
+      last_ ? *last_ + can::shape_of(seen.frame).bit_times(data_ratio_) * bit_time_ : std::min(at, after);
   const auto is_set_back = [&](Nanos time) { return last_ && time < *last_ - kLeastStep; };
   Mended mended{std::max(at, last_.value_or(at))};
   if (is_set_back(at) && is_set_back(after)) {

@@ -24,7 +24,7 @@ TEST(ForeignNode, ReportsEveryFrameThatNobodyGotUnderNoise) {
   std::set<std::uint32_t> accounted;
   int forged = 0;
   for (std::uint32_t id = 0; id < kFrames; ++id) {
-    node.queue(0, {.id = kFirstBackgroundId << 18 | id, .extended = true}, 1);
+    node.queue(0, can::Frame{.id = kFirstBackgroundId << 18 | id, .extended = true}, 1);
     for (const Nanos end = wire.now() + 1s; node.unsent() > 0 && wire.now() < end;) {
       wire.advance(wire.now() + 10us);
       for (const wire::Attempt& attempt : wire.output().attempts) {
@@ -60,7 +60,7 @@ std::vector<Parcel> dropped_beside_traffic(Nanos busy_for, int frames) {
     }
     wire.output().clear();
     for (int count = std::exchange(queued, true) ? 0 : frames; count > 0; --count)
-      node.queue(0, {.id = kFirstBackgroundId}, 1);
+      node.queue(0, can::Frame{.id = kFirstBackgroundId}, 1);
     std::ranges::copy(node.feed(wire, wire.now()), std::back_inserter(dropped));
   }
   EXPECT_EQ(node.unsent(), 0);

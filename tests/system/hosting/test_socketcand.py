@@ -365,3 +365,18 @@ def test_a_port_in_use_and_bad_options_are_refused(kestrel, root, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]
         assert "in use" in kestrel(*run, "--realtime", "--socketcand", port, status=2).stderr
+
+
+def test_fd_frames_pass_between_clients_unless_they_are_too_long(start):
+    run, data = start("lander"), bytes(range(32))
+    with run.raw() as watcher, run.connect(b"< open can0 >") as sender:
+        for flags, size in (0, 32), (1, 64):
+            sender.sendall(f"< fdsend 7E0 {flags} {size} {bytes(size).hex(' ')} >".encode())
+            assert b"could outlast" in sender.recv(256)
+        sender.sendall(f"< fdsend 7E0 1 32 {data.hex(' ')} >".encode())
+        heard = b""
+        while not (found := re.search(rb"< fdframe 7E0 01 [\d.]+ (\w+) >", heard)):
+            heard = heard[-200:] + (more := watcher.recv(1 << 16))
+            assert more
+    assert bytes.fromhex(found[1].decode()) == data
+    assert f"7E0##1{data.hex().upper()}" in run.finish()

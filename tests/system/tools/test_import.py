@@ -373,3 +373,30 @@ def test_a_real_car_runs(kestrel, shared_data, tmp_path):
     kestrel("run", vehicle, "--duration", 1, "--in-process", "--out", tmp_path / "run")
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert summary["accepted"] == summary["submitted"] > 500
+
+
+FD = CYCLE + 'BO_ 1 Big: 48 Engine\nBA_DEF_ BO_ "VFrameFormat" ENUM "StandardCAN","StandardCAN_FD";\n'
+MARKED = FD + 'BA_ "VFrameFormat" BO_ 1 1;\n'
+RATE = 'BA_DEF_ "BaudrateCANFD" INT 0 16000000;\nBA_ "BaudrateCANFD" {};\n'
+
+
+@pytest.mark.parametrize(
+    "body, options, rate, remarked",
+    [
+        (MARKED + RATE.format(4_000_000), [], 4_000_000, False),
+        (MARKED, [], 2_000_000, True),
+        (MARKED + RATE.format(2_500_000), [], 2_000_000, True),
+        (MARKED + RATE.format(4_000_000), ["--data-bitrate", 0], None, False),
+        (FD + RATE.format(4_000_000), [], None, False),
+        (FD, ["--data-bitrate", 5_000_000], 5_000_000, False),
+    ],
+    ids=["stated", "unstated", "no multiple", "declined", "no FD message", "asked for"],
+)
+def test_fd_messages_make_an_fd_vehicle(imported, body, options, rate, remarked):
+    vehicle, remarks = imported(body, *options)
+    assert (vehicle.get("data_bitrate"), "--data-bitrate" in remarks) == (rate, remarked)
+    assert [stream["bytes"] for stream in vehicle["stream"]] == [48]
+
+
+def test_a_data_bitrate_that_is_no_multiple_is_refused(imported):
+    assert "--data-bitrate must be" in imported(FD, "--data-bitrate", 2_500_000, status=2)[1]
