@@ -113,8 +113,16 @@ A disturbed frame is stepped tick by tick, so its cost grows with its bits. The 
 With `FD = 1` the circuit takes about 2,200 LUTs and 540 flip-flops, against 1,600 and 360 (Yosys 0.69). We had guessed at 130 more flip-flops.
 It still has no bit timing, and a device would have to restart its bit clock as error flags end.
 
-## For the protocol
+## Through the simulator and its tools
 
-`Wire::load` takes a `FrameView`. A report or attempt of an FD frame holds a stand-in, which `Output::whole` turns into a view until the output is cleared.
-The simulator must copy that payload into its ring of reports, where 64 bytes are exactly one more slot, and clear `Output::fd_frames`.
-A fault's filter sees only `head()`. An attempt's waveform has one sample in each bit time, so the VCD export will need more for a disturbed data phase.
+| where | how it holds an FD frame | why |
+| --- | --- | --- |
+| The wire's reports and attempts | A stand-in, which `Output::whole` turns into a view until the output is cleared. | The wire's own structures stay small. |
+| The ring of reports | The payload lies in a second ring behind it. | We had planned the next slot of the same ring, but every reader would then have had to skip it. |
+| A node's commands, and recorded attempts | The head, and a `can::FdPart`. | Most of their users need only the identifier. |
+| The record | A bit in the attempt's tag, and then the bytes past the eighth, once for both buses. | Records of classic vehicles are unchanged. |
+
+An attempt's waveform has one sample in each bit time. So a VCD draws the frame's own bits for as long as they agree with those samples, and then the samples.
+Sigrok lost its place in our first VCD. We suspected the change of rate, but the cause was its own handling of remote frames, and it also takes a 16-byte frame's CRC for 21 bits.
+
+Campaigns draw FD vehicles at four fifths of the classic load. At the full load, 29 of 300 were too much for one bus, against 3 classic ones.

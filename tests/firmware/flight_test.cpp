@@ -26,6 +26,7 @@ constexpr const char* kVehicle = R"(
             {name = "imu", sender = "imu", class = "urgent", bytes = 8, period_ms = 5},
             {name = "camera", sender = "camera", class = "slow", bytes = 100, period_ms = 20}])";
 constexpr NodeId kNodes = 5, kCamera = 4;
+constexpr std::uint64_t kFirstFdSeed = 100;
 
 // It sends on its schedule, replays what it has missed, and holds all that it gets against the others' log.
 struct Pilot final : node::Application {
@@ -112,7 +113,9 @@ struct Flight : testing::TestWithParam<std::uint64_t> {
   Log log;
   std::deque<Pilot> lives;
   std::array<Pilot*, kNodes> pilots{};
-  Hangar hangar{vehicle::parse_vehicle(kVehicle), GetParam()};
+  Hangar hangar{vehicle::parse_vehicle(
+                    std::string(GetParam() >= kFirstFdSeed ? "data_bitrate = 4_000_000" : "") + kVehicle),
+                GetParam()};
 };
 
 TEST_P(Flight, EveryMessageIsOnTimeAndAcceptedThroughNoise) {
@@ -162,6 +165,7 @@ TEST_P(Flight, TheLogOutlivesAPowerCycle) {
 }
 
 // The seed also picks the node.
+INSTANTIATE_TEST_SUITE_P(CanFd, Flight, testing::Range(kFirstFdSeed, kFirstFdSeed + 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, Flight, testing::Range<std::uint64_t>(25, 30));
 
 }  // namespace

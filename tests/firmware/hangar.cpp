@@ -79,7 +79,7 @@ void HostBoard::stall_for(Nanos span) { stalled_until_ = hangar_.wire_.now() + s
 
 void HostBoard::set_present(bool present) { hangar_.wire_.set_present(node_, present); }
 
-void HostBoard::command(int mailbox, const std::optional<can::Frame>& frame) {
+void HostBoard::command(int mailbox, const std::optional<can::AnyFrame>& frame) {
   commands_.push_back({hangar_.wire_.now() + hangar_.vehicle_.hardware.reaction, mailbox, frame});
 }
 
@@ -93,6 +93,8 @@ void HostBoard::hear(const wire::Report& report) {
   if (event.kind == can::EventKind::received) line_ = {event.at};
   event.kind = report.kind_at(node_);
   event.at -= Nanos{report.overdue_ns};
+  hangar_.wire_.output().unfold(event);
+  if (event.payload != nullptr) event.payload = fd_frames_.emplace_back(event.view()).data.data();
   inputs_.push_back({.event = event, .kind = Input::Kind::event});
 }
 
@@ -116,6 +118,7 @@ Hangar::Hangar(vehicle::Vehicle vehicle, std::uint64_t seed)
       layout_(vehicle_),
       seed_(seed),
       wire_({.nodes = static_cast<int>(vehicle_.nodes.size()),
+             .data_ratio = vehicle_.framing.ratio,
              .seed = seed,
              .watchers = vehicle_.computers(),
              .forgetful = vehicle_.all_nodes(),

@@ -36,18 +36,23 @@ class HostBoard final : Board, can::Controllers {
   struct Command {
     Nanos at{};
     int mailbox = 0;
-    std::optional<can::Frame> frame;
+    std::optional<can::AnyFrame> frame;
   };
 
   can::Controllers& controllers() override { return *this; }
   Input wait(Nanos until) override;
-  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override { command(mailbox, frame); }
+  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override {
+    command(mailbox, can::AnyFrame(frame));
+  }
+  void load_fd(BusId /*bus*/, int mailbox, can::FrameView frame) override {
+    command(mailbox, can::AnyFrame(frame));
+  }
   void abort(BusId /*bus*/, int mailbox) override { command(mailbox, std::nullopt); }
   void set_present(bool present) override;
   [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return line_; }
 
   void live(std::uint32_t life, node::Application& application);
-  void command(int mailbox, const std::optional<can::Frame>& frame);
+  void command(int mailbox, const std::optional<can::AnyFrame>& frame);
   void hear(const wire::Report& report);
   // Does what is due, and returns when more will be.
   Nanos serve();
@@ -59,6 +64,7 @@ class HostBoard final : Board, can::Controllers {
   NodeId node_;
   std::optional<disk::DiskLog> disk_;
   std::deque<Input> inputs_;
+  std::deque<can::AnyFrame> fd_frames_;  // the inputs point into these
   std::deque<Command> commands_;
   can::Activity line_;
   Nanos until_{};
