@@ -6,6 +6,7 @@
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "record/scarce_lines.hpp"
+#include "watch/follower.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -20,10 +21,12 @@ class HistoryCommand final : public Command {
         {"--event", &events_, fmt::format("Only these of {}", fmt::join(record::history_event_names(), ","))},
         {"--signal", &signals_, "NAME,...: only the lines that carry one of these signals"},
         {"--from-ms", &times_.from_ms, "Only the lines at or after this time"},
-        {"--to-ms", &times_.to_ms, "Only the lines before this time"}};
+        {"--to-ms", &times_.to_ms, "Only the lines before this time"},
+        {"--follow", &follows_, "Go on printing the lines of a live run, until it ends"}};
   }
 
   int run() override {
+    if (follows_) return follow();
     const record::Reader reader(directory_);
     const vehicle::Vehicle& vehicle = reader.info().vehicle;
     const record::HistoryQuery query = chosen_query(vehicle);
@@ -41,6 +44,26 @@ class HistoryCommand final : public Command {
   }
 
  private:
+  [[nodiscard]] int follow() const {
+    watch::Follower follower(directory_);
+    const vehicle::Vehicle vehicle = follower.reader().info().vehicle;
+    const record::HistoryQuery query = chosen_query(vehicle);
+    record::HistoryPrinter printer(vehicle, stdout);
+    record::HistoryFilter filter(vehicle, query, printer);
+    const Nanos from = follower.reader().checkpoint_before(query.from);
+    Nanos reached = query.from;
+    do {
+      follower.read(filter, {.attempts = false, .from = from, .to = query.to});
+      printer.flush();
+      remark_on_gaps(follower.reader(), reached, query.to);
+      reached = std::max(reached, follower.reader().extent().to);
+    } while (reached < query.to && follower.await_more());
+    follower.finish(filter);
+    printer.flush();
+    if (reached < query.to) remark_if_cut_short(follower.reader());
+    return kExitOk;
+  }
+
   [[nodiscard]] record::HistoryQuery chosen_query(const vehicle::Vehicle& vehicle) const {
     record::HistoryQuery query;
     if (times_.from() > Nanos{0}) query.from = times_.from();
@@ -73,6 +96,7 @@ class HistoryCommand final : public Command {
   std::vector<std::string> events_;
   std::vector<std::string> signals_;
   TimeWindow times_;
+  bool follows_ = false;
 };
 
 const bool kHistoryListed =

@@ -9,6 +9,7 @@
 #include "pool/runner.hpp"
 #include "pool/status.hpp"
 #include "vehicle/input_error.hpp"
+#include "watch/inspection.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -62,6 +63,7 @@ class PoolCommand : public Command {
     if (options.cores == 0 && !serve_)
       throw InputError("--cores 0 is for a machine that only serves, with --serve");
     if (serve_) options.serve = pool::parse_server(*serve_, "--serve");
+    options.inspect = watch::inspect;
     return pool::join(pool::settings_from_environment(), options);
   }
 

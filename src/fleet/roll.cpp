@@ -114,8 +114,8 @@ Line finished_line(std::uint64_t item, const Json& summary) {
   for (const std::string_view promise : verify::kPromiseNames) {
     if (summary.at("promises").at(promise).at("verdict") == "broken") line.broken.emplace_back(promise);
   }
-  for (const char* figure : {"submitted", "late", "omissions", "group_restarts", "exclusions", "bus_load",
-                             "latency_us", "refills"}) {
+  for (const char* figure : {"submitted", "accepted", "refused", "late", "omissions", "group_restarts",
+                             "exclusions", "bus_load", "latency_us", "refills"}) {
     if (summary.contains(figure)) line.gauges[figure] = summary[figure];
   }
   // No promise is broken by a vehicle that has stopped. Each crash, though, costs a few messages.

@@ -1,31 +1,3 @@
-// Text from the run reaches the page only as text nodes and canvas text, never as markup.
-const byId = id => document.getElementById(id);
-
-function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
-  return made;
-}
-
-// In the order of the record's purposes.
-const USES = {
-  data: "#4c86d6", order: "#f0a336", vote: "#8d68c9", life_sign: "#56b58c", membership: "#d873b0",
-  repair: "#9a6a3c", disk: "#4cbccf", transfer: "#b5bb3e", foreign: "#78828f", errors: "#d92b42",
-};
-const USE_NAMES = Object.keys(USES);
-const COLOUR = { ink: "#1c2430", quiet: "#5d6877", grid: "#e6e9ee", lane: "#0000000a",
-  bad: USES.errors, beyond: "#f0a33630", out: "#c3cad4" };
-
-const words = name => name.replaceAll("_", " ");
-const ms = us => `${(us / 1000).toFixed(us < 100000 ? 2 : 0)} ms`;
-const instant = us => `${(us / 1e6).toFixed(6)} s`;
-const percent = share => `${(100 * share).toFixed(1)}%`;
-const share = part => percent(Math.floor(1000 * part) / 1000);  // only all of it shows as 100
-const count = number => number.toLocaleString("en");
-const capital = name => name[0].toUpperCase() + words(name).slice(1);
-const row = (tag, cells) => element("tr", {}, ...cells.map(cell => (cell instanceof Node ? cell : element(tag, {}, cell))));
-const legendItem = (colour, text) => element("span", {}, element("i", { style: `background:${colour}` }), text);
-
 // A canvas with a time axis that zooms and pans. `paint` draws the content and names what can be pointed at.
 class TimeChart {
   static LEFT = 112;
@@ -60,6 +32,7 @@ class TimeChart {
     this.span = Math.max(50, Math.min(span, this.last - this.first));
     this.from = Math.max(this.first, Math.min(from, this.last - this.span));
     this.draw();
+    this.onRange?.([this.from, this.from + this.span]);
   }
 
   zoom(factor, about = this.from + this.span / 2) {
@@ -74,12 +47,7 @@ class TimeChart {
 
   point({ offsetX: x, offsetY: y, clientX, clientY }) {
     const spot = this.spots.findLast(one => x >= one.x - 2 && x <= one.x + one.w + 2 && y >= one.y && y <= one.y + one.h);
-    const tip = byId("tip");
-    tip.hidden = !spot;
-    if (!spot) return;
-    tip.textContent = spot.describe();
-    tip.style.left = `${Math.min(clientX + 12, innerWidth - tip.offsetWidth - 20)}px`;
-    tip.style.top = `${Math.min(clientY + 14, innerHeight - tip.offsetHeight - 4)}px`;
+    showTip(spot?.describe() ?? "", { clientX, clientY });
   }
 
   // In time. Steps overlap by this much, so that they leave no seams.
@@ -209,6 +177,16 @@ function viewLane({ views }) {
   } };
 }
 
+function failureLane(failures) {
+  return { height: 14, paint(chart, top) {
+    chart.label("program failed", top + 7, COLOUR.bad);
+    for (const { t, text } of failures) {
+      chart.box(t, t, 0, chart.height, `${COLOUR.ink}60`);
+      chart.box(t, t + 4 * chart.pixel, top + 1, 12, COLOUR.ink, () => text);
+    }
+  } };
+}
+
 // Nodes that suffered only what all did, such as a power cycle, share one lane.
 function nodeLanes(detail, faults) {
   const struck = new Set(faults.filter(fault => fault[2] !== "restart").map(fault => fault[3]));
@@ -228,7 +206,7 @@ function showTimeline(chart, { summary, detail }) {
       messages ? [latencyLane(name, deadline, detail.latency[name])] : []),
     loadLane(0, detail.load), loadLane(1, detail.load), gap,
     ...[0, 1].map(bus => faultLane(detail, `bus ${"ab"[bus]} faults`, busFaults.filter(fault => !fault[4] || fault[4] >> bus & 1))),
-    viewLane(detail), gap,
+    viewLane(detail), ...(summary.program_failures.length ? [failureLane(summary.program_failures)] : []), gap,
     ...nodeLanes(detail, detail.faults.filter(fault => !onBus(fault))),
   ];
   const height = lanes.reduce((sum, lane) => sum + lane.height, 0);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "report/wording.hpp"
+
 namespace kestrel::report {
 namespace {
 
@@ -14,13 +16,6 @@ using vehicle::FaultKind;
 constexpr Nanos kMargin = 2ms;
 constexpr Nanos kAfterFault = 21ms;  // long enough to see a removal
 constexpr Nanos kLongestMoment = 250ms;
-
-std::string title_of(const vehicle::Vehicle& vehicle, const Fault& fault) {
-  std::string title(name_of(fault.kind));
-  if (fault.node != kNoNode) title += fmt::format(", {}", vehicle.nodes[fault.node].name);
-  if (fault.buses != 0) title += fault.buses == 1 ? ", bus a" : fault.buses == 2 ? ", bus b" : ", both buses";
-  return title;
-}
 
 // Omissions and restarts come in crowds; one that is already inside the last moment needs none of its own.
 std::vector<Moment> fault_moments(const vehicle::Vehicle& vehicle, std::span<const Fault> faults,
@@ -35,7 +30,7 @@ std::vector<Moment> fault_moments(const vehicle::Vehicle& vehicle, std::span<con
     }
     const Nanos after = fault.kind == FaultKind::omission ? 2 * kMargin : kAfterFault;
     ranked.emplace_back(seen[static_cast<std::size_t>(fault.kind)]++,
-                        Moment{title_of(vehicle, fault), fault.at, fault.at - kMargin, fault.at + after});
+                        Moment{fault_text(vehicle, fault), fault.at, fault.at - kMargin, fault.at + after});
   }
   std::ranges::stable_sort(ranked, {}, [](const auto& one) { return one.first; });
   std::vector<Moment> moments;
@@ -53,6 +48,10 @@ Moment moment_of(std::string title, const verify::TimedMessage& message) {
           message};
 }
 
+Moment moment_before(std::string title, Nanos at, std::string mark) {
+  return {std::move(title), at, at - kAfterFault, at + 2 * kMargin, {}, std::move(mark)};
+}
+
 std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify::Verdict& verdict,
                                    std::span<const Fault> faults, std::size_t most) {
   std::vector<Moment> moments;
@@ -60,12 +59,14 @@ std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify
     const verify::Finding& finding = verdict.findings[index];
     if (finding.first.empty()) continue;
     const verify::Violation& first = finding.first.front();
-    moments.push_back({fmt::format("First breach of {} ({})", verify::kPromiseNames[index], first.check),
-                       first.at,
-                       first.at - kAfterFault,
-                       first.at + 2 * kMargin,
-                       {},
-                       true});
+    moments.push_back(
+        moment_before(fmt::format("First breach of {} ({})", verify::kPromiseNames[index], first.check),
+                      first.at, "breach"));
+  }
+  if (!verdict.program_failures.empty()) {
+    const record::ProgramFailure& first = verdict.program_failures.front();
+    moments.push_back(moment_before("Failure of the program of " + first.node, first.at, "program failed"));
+    moments.back().story = {first.text()};
   }
   for (std::size_t index = 0; index < vehicle.classes.size(); ++index) {
     const verify::ClassLatency& latency = verdict.latency[index];

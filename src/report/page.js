@@ -3,12 +3,12 @@ const { runs } = data;
 const PROMISES = ["agreement", "order", "timeliness", "no_silent_failure", "durability", "membership", "recovery"];
 const timeline = new TimeChart(byId("timeline"));
 const frameChart = new TimeChart(byId("frames"));
+const plots = new Plots(byId("plots"), range => timeline.setRange(range?.[0] ?? 0, range ? range[1] - range[0] : Infinity), TimeChart.LEFT);
+timeline.onRange = range => plots.setRange(range);
 
 const slowestRemoval = ({ max_removal_us: time }) => (time ? ms(time) : "none while faulty");
 const upsets = summary => ({
   "restarts / exclusions / misled": [summary.group_restarts, summary.exclusions, summary.misled].map(count).join(" / ") });
-const bar = parts => element("div", { className: "bar" }, ...parts.map(([share, colour, title = ""]) =>
-  element("div", { style: `flex:none;width:${100 * share}%;background:${colour}`, title })));
 
 // Green only if every promise was judged and held.
 function ruling(summaries, gaps = []) {
@@ -42,13 +42,11 @@ function showBreaches({ promises, program_failures: failures }) {
     ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), failure.text)));
 }
 
-function showGaps({ not_judged: gaps }) {
-  byId("gaps").hidden = !gaps.length;
-  byId("gaps").textContent = `Not judged: ${gaps.join("; ")}.`;
-}
-
-function showFigures(figures) {
-  byId("figures").replaceChildren(...Object.entries(figures).map(([name, value]) => element("div", {}, element("b", {}, value), name)));
+function showGaps({ not_judged: gaps, silent_streams: silent = [] }) {
+  const remarks = [gaps.length && `Not judged: ${gaps.join("; ")}.`,
+    !data.capture && silent.length && `Never sent by their programs: ${silent.join(", ")}.`].filter(Boolean);
+  byId("gaps").hidden = !remarks.length;
+  byId("gaps").replaceChildren(...remarks.map(remark => element("p", {}, remark)));
 }
 
 const figuresOfRun = summary => ({
@@ -64,11 +62,9 @@ function showLatency(summary) {
   byId("latency").replaceChildren(
     row("th", ["class", "median", "99%", "worst", "in bound", "deadline", "share of it"]),
     ...classes.map(([name, { p50, p99, max, deadline }]) => {
-      const [low, high, top] = max > deadline ? ["#a01c2f", COLOUR.bad, "#f0a9b2"] : ["#2f62ad", "#6d9be0", "#b4cdf0"];
-      const gauge = bar([[p50 / deadline, low, "median"], [(p99 - p50) / deadline, high, "99%"], [(max - p99) / deadline, top, "worst"]]);
       const within = summary.max_latency_within_bound_us[name];
       return row("td", [name, ms(p50), ms(p99), element("td", { className: max > deadline ? "broken" : "" }, ms(max)),
-        within ? ms(within) : "none", `${deadline / 1000} ms`, element("td", { className: "gauge" }, gauge)]);
+        within ? ms(within) : "none", `${deadline / 1000} ms`, deadlineGauge({ p50, p99, max, deadline })]);
     }));
 }
 
@@ -80,6 +76,21 @@ function showLoad({ bus_load: totals, load_by_purpose: shares }) {
     legendItem(USES[use], `${words(use)} ${percent(shares.a[use])}`)), "(figures for bus a)");
 }
 
+function showPlots({ summary, detail }) {
+  const { curves, step, left_out: leftOut, from, to } = detail.plots;
+  byId("plotted").hidden = !curves.length;
+  plots.show(curves, step, [
+    ...detail.faults.filter(fault => fault[2] !== "omission").map(fault => ({
+      t: fault[0], until: endOfFault(fault), kind: ["restart", "resume"].includes(fault[2]) ? "restart" : "fault",
+      text: describeFault(detail, fault).split("\n")[0] })),
+    ...detail.views.map(([t, size]) => ({ t, kind: "view", text: `view of ${size} nodes` })),
+    ...Object.values(summary.promises).flatMap(({ first }) => first.slice(0, 1)).map(({ t, what }) => ({ t, kind: "breach", text: what })),
+    ...summary.program_failures.map(({ t, text }) => ({ t, kind: "failure", text }))]);
+  byId("plots-legend").replaceChildren(...markLegend(),
+    leftOut ? `${count(leftOut)} more are not plotted. Choose with: kestrel report DIR --plot NAME,...` : "");
+  timeline.setRange(from, to - from);
+}
+
 function showDetail(run) {
   const { detail } = run;
   const { moments } = detail;
@@ -88,6 +99,7 @@ function showDetail(run) {
     showMoment(frameChart, detail, moments[index]);
   };
   showTimeline(timeline, run);
+  showPlots(run);
   byId("frames").parentElement.hidden = !moments.length;
   timeline.onClick = null;
   if (!moments.length) return;
@@ -116,6 +128,8 @@ function showRun(run) {
   showInputs(summary, data.version);
   byId("detail").hidden = !detail;
   byId("no-detail").hidden = Boolean(detail);
+  // Whoever opens the page of a failed run first wants to see what happened.
+  byId(ruling([summary])[0] === "broken" ? "proved" : "appendix").before(byId("detail"));
   if (detail) showDetail(run);
 }
 

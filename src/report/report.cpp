@@ -14,13 +14,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kPage =
+constexpr const char* kPage =
 #include "page.inc"
     ;
 constexpr std::string_view kDataMark = "DATA_GOES_HERE";
 
-// These keep the page to a few megabytes, however long the run or large the fleet.
-constexpr std::size_t kMostMoments = 240;
+// This keeps the page of a large fleet to a few megabytes.
 constexpr std::size_t kMostDetailed = 20;
 
 std::vector<fs::path> runs_in(const fs::path& directory) {
@@ -52,12 +51,13 @@ std::string page_with(Json data) {
   return page.replace(page.find(kDataMark), kDataMark.size(), inert(data));
 }
 
-Json data_of_runs(const fs::path& directory, std::span<const std::string> why) {
+Json data_of_runs(const fs::path& directory, const Wishes& wishes) {
   const std::vector<fs::path> folders = runs_in(directory);
-  if (folders.size() > 1 && !why.empty()) throw vehicle::InputError("--why needs the folder of one vehicle");
+  if (folders.size() > 1 && !wishes.why.empty())
+    throw vehicle::InputError("--why needs the folder of one vehicle");
   std::vector<CheckedRun> runs;
   runs.reserve(folders.size());
-  for (const fs::path& folder : folders) runs.emplace_back(folder, why);
+  for (const fs::path& folder : folders) runs.emplace_back(folder);
 
   std::vector<const CheckedRun*> detailed;
   detailed.reserve(runs.size());
@@ -72,7 +72,7 @@ Json data_of_runs(const fs::path& directory, std::span<const std::string> why) {
   for (const CheckedRun& run : runs) {
     Json& entry = data["runs"].emplace_back(outline_of(run));
     if (std::ranges::count(detailed, &run) == 0) continue;
-    entry["detail"] = detail_of(run, kMostMoments / detailed.size());
+    entry["detail"] = detail_of(run, wishes, detailed.size());
     const record::RunInfo& info = run.reader.info();
     const auto known = std::ranges::find_if(designed, [&](const record::RunInfo* other) {
       return other->vehicle == info.vehicle && other->identifiers == info.identifiers;
@@ -84,6 +84,16 @@ Json data_of_runs(const fs::path& directory, std::span<const std::string> why) {
         design_of(info.vehicle, info.protocol, info.provenance.version, info.identifiers));
   }
   return data;
+}
+
+std::string answers_in(const Json& detail) {
+  std::string text;
+  for (std::size_t index = 0; index < detail["asked"]; ++index) {
+    for (const char* indent = ""; const Json& line : detail["moments"][index]["why"])
+      text += std::exchange(indent, "  ") + line.get<std::string>() + '\n';
+    text += '\n';
+  }
+  return text;
 }
 
 std::optional<Json> data_of_campaign(const fs::path& directory) {
@@ -109,13 +119,16 @@ std::optional<Json> data_of_campaign(const fs::path& directory) {
 
 }  // namespace
 
-std::string page_for(const fs::path& directory, std::span<const std::string> why,
-                     std::span<const std::string> gaps) {
+Report report_on(const fs::path& directory, const Wishes& wishes, std::span<const std::string> gaps) {
   std::optional<Json> data = data_of_campaign(directory);
-  if (data && !why.empty()) throw vehicle::InputError("--why needs the folder of a run, not of a campaign");
-  if (!data) data = data_of_runs(directory, why);
+  if (data && !(wishes.why.empty() && wishes.plot.empty())) {
+    throw vehicle::InputError(std::string(wishes.why.empty() ? "--plot" : "--why") +
+                              " needs the folder of a run, not of a campaign");
+  }
+  if (!data) data = data_of_runs(directory, wishes);
   if (!gaps.empty()) (*data)["no_result"] = gaps;
-  return page_with(std::move(*data));
+  std::string answers = wishes.why.empty() ? "" : answers_in((*data)["runs"][0]["detail"]);
+  return {page_with(std::move(*data)), std::move(answers)};
 }
 
 std::string page_of_capture(const Json& summary) { return page_with({{"capture", summary}}); }

@@ -5,14 +5,28 @@
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
+#include <vector>
+
+#include "can/units.hpp"
 
 namespace kestrel::report {
 
-// `directory` holds a run's record, a folder for each vehicle of a fleet, or a campaign's summary. `why`
-// names messages of a run to explain. `gaps` names what a fleet has no whole result for. Throws
-// vehicle::InputError.
-std::string page_for(const std::filesystem::path& directory, std::span<const std::string> why,
-                     std::span<const std::string> gaps);
+struct Wishes {
+  std::vector<std::string> why;   // see Question
+  std::vector<std::string> plot;  // see quantities_named; by default, as many as fit
+  Nanos from{};                   // the stretch to plot
+  Nanos to = kNever;
+};
+
+struct Report {
+  std::string page;
+  std::string answers;  // to `why`, as text
+};
+
+// `directory` holds a run's record, a folder for each vehicle of a fleet, or a campaign's summary. `gaps`
+// names what a fleet has no whole result for. Throws vehicle::InputError.
+Report report_on(const std::filesystem::path& directory, const Wishes& wishes,
+                 std::span<const std::string> gaps);
 // From the verdict on a capture.
 std::string page_of_capture(const nlohmann::ordered_json& summary);
 

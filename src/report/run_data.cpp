@@ -1,18 +1,25 @@
 #include "report/run_data.hpp"
 
-#include "deploy/deployment.hpp"
+#include <fmt/format.h>
+
+#include "report/answers.hpp"
+#include "report/explanation.hpp"
 #include "report/incidents.hpp"
-#include "report/moments.hpp"
+#include "report/plotter.hpp"
 #include "store/disk_marks.hpp"
+#include "vehicle/input_error.hpp"
 #include "verify/checker.hpp"
 #include "verify/summary.hpp"
 
 namespace kestrel::report {
 namespace {
 
+// These keep the page to a few megabytes, however long the run or large the fleet.
 constexpr int kLoadSteps = 250;
-
-std::int64_t micros(Nanos time) { return std::chrono::round<std::chrono::microseconds>(time).count(); }
+constexpr std::size_t kMostMoments = 240;
+constexpr std::size_t kMostCurves = 48;
+constexpr std::size_t kMostStepsOfACurve = 4000;
+constexpr std::size_t kMostStepsOfAllCurves = 60'000;
 
 Json indexes(NodeSet nodes) {
   Json list = Json::array();
@@ -27,7 +34,8 @@ class WireWatcher final : public record::Observer {
       : moments_(moments),
         step_(std::max(length / kLoadSteps, 2000 * info.vehicle.bit_time())),
         busy_(static_cast<std::size_t>(length / step_)),
-        frames_(moments.size(), Json::array()) {}
+        frames_(moments.size(), Json::array()),
+        attempts_(moments.size()) {}
 
   void on_attempts(std::span<const record::Attempt> attempts) override {
     if (attempts.empty()) return;
@@ -42,8 +50,9 @@ class WireWatcher final : public record::Observer {
       const Moment& moment = moments_[index];
       if (moment.to < first || moment.from > last) continue;
       for (const record::Attempt& attempt : attempts) {
-        if (attempt.end > moment.from && attempt.start < moment.to)
-          frames_[index].push_back(row(attempt, moment.from));
+        if (attempt.end <= moment.from || attempt.start >= moment.to) continue;
+        frames_[index].push_back(row(attempt, moment.from));
+        if (moment.message) attempts_[index].push_back(attempt);
       }
     }
   }
@@ -59,6 +68,10 @@ class WireWatcher final : public record::Observer {
     return {{"step", static_cast<double>(step_.count()) / 1000}, {"permille", permille}};
   }
   [[nodiscard]] const Json& frames(std::size_t moment) const { return frames_[moment]; }
+  // Only of a moment that is about a message.
+  [[nodiscard]] std::span<const record::Attempt> attempts(std::size_t moment) const {
+    return attempts_[moment];
+  }
   [[nodiscard]] const std::vector<std::string>& kinds() const { return kinds_; }
 
  private:
@@ -83,6 +96,7 @@ class WireWatcher final : public record::Observer {
   Nanos step_;
   std::vector<verify::ByBusAndUse<Nanos>> busy_;
   std::vector<Json> frames_;
+  std::vector<std::vector<record::Attempt>> attempts_;
   std::vector<std::string> kinds_;
 };
 
@@ -118,16 +132,34 @@ void add_incidents(Json& detail, const Incidents& incidents, Nanos end) {
   detail["shortened"] = incidents.shortened;
 }
 
+Json plots_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
+  const vehicle::Vehicle& vehicle = run.reader.info().vehicle;
+  const Nanos end = run.verdict.end.at;
+  if (wishes.from > end && runs == 1)
+    throw vehicle::InputError(
+        fmt::format("--from-ms is past the run's end, at {:.3f} s", Seconds(end).count()));
+  std::vector<Quantity> quantities =
+      wishes.plot.empty() ? quantities_of(vehicle) : quantities_named(vehicle, wishes.plot, kMostCurves);
+  const std::size_t left_out = quantities.size() - std::min(quantities.size(), kMostCurves);
+  quantities.resize(quantities.size() - left_out);
+  const std::size_t steps =
+      std::min(kMostStepsOfACurve, kMostStepsOfAllCurves / (runs * quantities.size() + 1));
+  Grid grid{std::min(wishes.from, end), std::min(wishes.to, end + Nanos{1})};
+  grid.step = (grid.to - grid.from) / static_cast<int>(steps) + Nanos{1};
+  Plotter plotter(run.folder, vehicle, std::move(quantities), grid);
+  if (plotter.needs_history())
+    run.reader.replay(plotter, {.attempts = false, .from = grid.from, .to = grid.to});
+  return {{"curves", plotter.curves()},
+          {"from", micros(grid.from)},
+          {"to", micros(grid.to)},
+          {"step", micros(grid.step)},
+          {"left_out", left_out}};
+}
+
 }  // namespace
 
-CheckedRun::CheckedRun(const std::filesystem::path& directory, std::span<const std::string> why)
-    : name(std::filesystem::canonical(directory).filename()),
-      reader(directory),
-      named(parse_named(why, reader.info().vehicle)) {
+CheckedRun::CheckedRun(const std::filesystem::path& directory) : folder(directory), reader(directory) {
   verify::Checker checker(reader.info());
-  for (const auto& [stream, n] : named) {
-    if (n) checker.watch(stream, *n);
-  }
   reader.replay(checker);
   verdict = checker.finish(store::gathered_log(directory, reader.info()));
 }
@@ -135,14 +167,16 @@ CheckedRun::CheckedRun(const std::filesystem::path& directory, std::span<const s
 Json outline_of(const CheckedRun& run) {
   Json summary = Json::parse(verify::summary_json(run.reader.info(), run.verdict));
   summary["seed"] = std::to_string(run.reader.info().seed);  // JavaScript would round a large one
-  return {{"name", run.name}, {"summary", summary}};
+  return {{"name", canonical(run.folder).filename().string()}, {"summary", summary}};
 }
 
-Json detail_of(const CheckedRun& run, std::size_t most_moments) {
+Json detail_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
+  const std::size_t most_moments = kMostMoments / runs;
   const record::RunInfo& info = run.reader.info();
   Incidents incidents(most_moments);
   run.reader.replay(incidents, {.attempts = false});
-  std::vector<Moment> moments = named_moments(run.named, run.reader, run.verdict);
+  std::vector<Moment> moments = answer(parse_questions(wishes.why, info.vehicle), run.reader, run.verdict);
+  const std::size_t asked = moments.size();
   std::ranges::move(choose_moments(info.vehicle, run.verdict, incidents.faults, most_moments),
                     std::back_inserter(moments));
   WireWatcher wire(info, run.verdict.end.at, moments);
@@ -153,6 +187,8 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
               {"kinds", wire.kinds()},
               {"latency", latency_of(info.vehicle, run.verdict)},
               {"load", wire.load()},
+              {"plots", plots_of(run, wishes, runs)},
+              {"asked", asked},
               {"beyond", Json::array()},
               {"seen", Json::array()},
               {"moments", Json::array()}};
@@ -169,17 +205,18 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
     detail["beyond"].push_back({micros(stretch.from), micros(stretch.to), stretch.cause});
   }
   for (std::size_t index = 0; const Moment& moment : moments) {
-    Json& entry = detail["moments"].emplace_back(Json{{"title", moment.title},
-                                                      {"at", micros(moment.at)},
-                                                      {"breach", moment.breach},
-                                                      {"from", micros(moment.from)},
-                                                      {"to", micros(moment.to)},
-                                                      {"frames", wire.frames(index++)}});
+    Json& entry = detail["moments"].emplace_back(
+        Json{{"title", moment.title},
+             {"at", micros(moment.at)},
+             {"mark", moment.mark},
+             {"why", explain(info.vehicle, moment, wire.attempts(index), incidents.faults)},
+             {"from", micros(moment.from)},
+             {"to", micros(moment.to)},
+             {"frames", wire.frames(index++)}});
     if (const auto& message = moment.message) {
       entry["message"] = {{"stream", message->stream},
                           {"n", message->n},
                           {"undelivered", moment.undelivered},
-                          {"parts", deploy::frames_of(info.vehicle, info.vehicle.streams[message->stream])},
                           {"submitted", micros(message->submitted)},
                           {"latency", micros(message->latency)},
                           {"deadline", micros(info.vehicle.deadline(info.vehicle.streams[message->stream]))}};

@@ -1,27 +1,24 @@
-// What the page shows of one run, as JSON. Times are in microseconds.
+// What the page shows of one run.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "record/reader.hpp"
-#include "report/named.hpp"
+#include "report/json.hpp"
+#include "report/report.hpp"
+#include "verify/verdict.hpp"
 
 namespace kestrel::report {
 
-using Json = nlohmann::ordered_json;
-
 struct CheckedRun {
-  // `why`: messages to explain, as parse_named takes them.
-  CheckedRun(const std::filesystem::path& directory, std::span<const std::string> why);
+  explicit CheckedRun(const std::filesystem::path& directory);
 
-  std::string name;
+  std::filesystem::path folder;
   record::Reader reader;
-  std::vector<Named> named;
   verify::Verdict verdict;
 };
 
 Json outline_of(const CheckedRun& run);
-// Charts over time, and the frames around at most `moments` moments.
-Json detail_of(const CheckedRun& run, std::size_t moments);
+// Charts over time, and the frames around some moments. The page's room is shared by that many `runs`. The
+// moments that were asked for come first, and "asked" counts them.
+Json detail_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs);
 
 }  // namespace kestrel::report

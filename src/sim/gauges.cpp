@@ -31,6 +31,8 @@ nlohmann::json Gauges::describe(const vehicle::Vehicle& vehicle) const {
   const auto micros = [](Nanos time) { return std::chrono::ceil<std::chrono::microseconds>(time).count(); };
   nlohmann::json described{{"lag_s", Seconds(lag).count()},
                            {"submitted", tally.submitted},
+                           {"accepted", tally.accepted},
+                           {"refused", tally.refused},
                            {"late", tally.late},
                            {"omissions", tally.omissions},
                            {"group_restarts", tally.group_restarts},

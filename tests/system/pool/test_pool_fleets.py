@@ -10,6 +10,7 @@ import pytest
 from pools import can_make_networks
 from running import eventually
 from runs import summary_of
+from watching import Watch
 
 VEHICLE = """
 bound = {crashes = 1}
@@ -410,3 +411,18 @@ def test_a_vehicle_that_misses_a_file_which_was_not_sent_is_not_blamed(make_pool
     fleet.command.wait(2)
     assert "LOST: a program did not find gain table" in fleet.command.output()
     assert "FAILED" not in fleet.command.output()
+
+
+def test_a_fleet_is_watched_from_the_machine_that_submitted_it(make_pool, binary, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    with Watch(binary, fleet.out, tmp_path / "watch.log", pool.environment) as watch:
+        watch.await_roll(lambda roll: is_flying(roll[0]) and roll[0]["machine"])
+        eventually(lambda: 'kestrel_members{vehicle="vehicle-001"} 4' in watch.metrics(), "its members", 300)
+        remote = eventually(lambda: watch.stretch(0, 0, 500_000, 10_000).get("curves"), "its plots", 300)
+        assert remote[0]["points"] and not (fleet.out / "vehicle-001").exists()
+        fleet.slow.unlink()
+        fleet.command.wait(0)
+        watch.await_roll(lambda roll: roll[0]["state"] == "finished" and not roll[0]["machine"])
+        assert eventually(lambda: watch.stretch(0, 0, 500_000, 10_000).get("curves"), "its plots") == remote

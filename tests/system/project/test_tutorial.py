@@ -1,4 +1,4 @@
-"""Follows docs/tutorial.md as a reader would: saves its files, runs its commands and checks the output."""
+"""Follows the walkthroughs as a reader would: saves files, runs commands and checks the output."""
 
 import os
 import re
@@ -42,10 +42,10 @@ def test_a_quote_allows_other_times_and_nothing_else():
     assert not shows("40 accepted", "40 accepted\n1 refused\n")
 
 
-def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, environment, tmp_path):
+def follow(page, binary, tmp_path):
     (tmp_path / "build").mkdir()
     (tmp_path / "build/release").symlink_to(binary.parent)
-    script, quotes = steps_of((root / "docs/tutorial.md").read_text())
+    script, quotes = steps_of(page.read_text())
     fresh = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
     result = subprocess.run(
         ["bash", "-ec", script], cwd=tmp_path, env=fresh, capture_output=True, text=True, timeout=600
@@ -54,6 +54,14 @@ def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, envir
     for quoted, printed in zip(quotes, result.stdout.split(END_OF_BLOCK + "\n")[:-1], strict=True):
         assert shows(quoted, printed), f"The tutorial quotes:\n{quoted}\nbut the output is:\n{printed}"
 
+
+def test_the_planted_bug_is_found_as_the_manual_says(root, binary, tmp_path):
+    (tmp_path / "examples").symlink_to(root / "examples")
+    follow(root / "docs/debugging.md", binary, tmp_path)
+
+
+def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, environment, tmp_path):
+    follow(root / "docs/tutorial.md", binary, tmp_path)
     report = (tmp_path / "runs/tutorial/faulty/report.html").read_text()
     assert "Timeline" in report and "Frame by frame" in report
 

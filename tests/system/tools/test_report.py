@@ -3,31 +3,19 @@
 import hashlib
 import json
 import math
-import os
 import shutil
 
 import pytest
-from runs import page_data
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from browsers import MARKUP, chromium
+from runs import page_data, summary_of
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
 
-MARKUP = "</script><img src=x onerror=document.body.remove()><!--"
-
-
 @pytest.fixture(scope="module")
 def browser():
-    options = webdriver.ChromeOptions()
-    for flag in ["--headless", "--disable-dev-shm-usage", "--disable-background-networking"]:
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")  # Chromium will not start as root with its sandbox
-    options.add_argument("--window-size=1280,1800")
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with chromium() as driver:
         yield driver
 
 
@@ -62,7 +50,7 @@ def test_a_run_shows_its_verdict_and_why_a_message_was_slow(kestrel, examples, t
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
 
     moments = Select(part("moment"))
-    moments.select_by_index(next(i for i, one in enumerate(moments.options) if "last_bit" in one.text))
+    moments.select_by_index(next(i for i, one in enumerate(moments.options) if "last bit" in one.text))
     span = browser.execute_script("return frameChart.span")
     part("zoom-in").click()
     assert browser.execute_script("return frameChart.span") == span / 2
@@ -268,3 +256,32 @@ def test_the_page_gives_no_bound_for_a_retired_stream(kestrel, six, tmp_path):
     kestrel("run", renamed, "--duration", 0.1, "--resume", "--out", tmp_path / "run")
     for proof in page_data(kestrel, tmp_path / "run")["designs"][0]["proofs"]:
         assert {"fc-c.thrust", "fc-c.push"} & {one["name"] for one in proof["streams"]} == {"fc-c.push"}
+
+
+def test_plots_mark_a_programs_failure_and_zoom_with_the_timeline(
+    kestrel, root, environment, tmp_path, show, browser
+):
+    (tmp_path / "gale.toml").write_text(
+        """duration_s = 0.4
+        force = [{value = "gust", to = 30, at_ms = 100}]
+        fault = [{kind = "crash", node = "imu-a", at_ms = 50}]"""
+    )
+    files = root / "examples/closed_loop/vehicle.toml", tmp_path / "gale.toml"
+    kestrel("run", *files, "--out", tmp_path / "run", env=environment, status=1)
+    failure = summary_of(tmp_path / "run")["program_failures"][0]
+    part = show(tmp_path / "run", "--plot", "gust,torque")
+    assert [one.text for one in part("plots").find_elements(By.TAG_NAME, "h3")] == ["gust", "torque"]
+    assert "plant:gust30" in part("plots").text and "over 0.3 rad" in part("why").text
+    marks = {mark["kind"]: mark for mark in browser.execute_script("return plots.marks")}
+    assert (marks["failure"]["t"], marks["fault"]["text"]) == (failure["t"], "crash, imu-a")
+    script = """const { graph } = plots.plots[0];
+        return [...graph.hidden_ctx_.getImageData(graph.toDomXCoord(arguments[0]) - 7, 25, 9, 1).data]"""
+    pixels = browser.execute_script(script, failure["t"])
+    assert max(pixels[-4:-1]) < 128 < pixels[-1], "a dark line"
+    assert sorted(pixels[3::4])[3] == 0, "with nothing beside it"
+
+    area = part("plots").find_element(By.CLASS_NAME, "plot-area")
+    browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", area)
+    ActionChains(browser).click_and_hold(area).move_by_offset(100, 0).release().perform()
+    (first, last), start, span = browser.execute_script("return [plots.range, timeline.from, timeline.span]")
+    assert (start, span) == pytest.approx((first, last - first)) and 20_000 < span < 60_000

@@ -1,0 +1,83 @@
+#include "watch/follower.hpp"
+
+#include <thread>
+
+#include "vehicle/input_error.hpp"
+#include "watch/inspection.hpp"
+
+namespace kestrel::watch {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod{100};
+// The bus of a run on another machine cannot be seen, so only a record that stands still shows that it died.
+constexpr std::chrono::seconds kLongestQuiet{2};
+
+// It waits while the bus is starting, stopped or winding up.
+bool has_bus(const std::filesystem::path& folder) {
+  try {
+    status_of(folder);
+    return true;
+  } catch (const link::LinkError& error) {
+    return !means_no_bus(error);
+  }
+}
+
+void pass_on_stretch(record::Observer& observer, Nanos from, Nanos until) {
+  if (until > from) observer.on_fault({.at = from, .until = until, .kind = record::FaultKind::scarce});
+}
+
+struct EndedStretches final : record::Observer {
+  EndedStretches(std::set<Nanos>& open_stretches, record::Observer& observer)
+      : open(open_stretches), next(observer) {}
+
+  void on_scarce(Nanos from, Nanos until) override {
+    open.insert(from);
+    if (until == kNever) return;
+    open.erase(from);
+    pass_on_stretch(next, from, until);
+  }
+
+  std::set<Nanos>& open;
+  record::Observer& next;
+};
+
+}  // namespace
+
+Follower::Follower(std::filesystem::path folder) : folder_(std::move(folder)) {
+  const link::WallClock::time_point end = link::WallClock::now() + kPatienceAtStart;
+  while ((has_bus(folder_) || link::WallClock::now() < end) &&
+         !record::has_begun(folder_ / record::kRecordFile))
+    std::this_thread::sleep_for(kPollPeriod);
+  reader_ = std::make_unique<record::Reader>(folder_);
+}
+
+void Follower::read(record::Observer& observer, record::Selection selection) {
+  selection.after = std::exchange(read_, reader_->extent());
+  reader_->replay(observer, selection);
+  selection.history = false;
+  EndedStretches stretches(open_stretches_, observer);
+  reader_->replay(stretches, selection);
+}
+
+bool Follower::await_more() {
+  for (link::WallClock::time_point quiet_from = link::WallClock::now(); !read_.finished;) {
+    std::this_thread::sleep_for(kPollPeriod);
+    const bool quiet = link::WallClock::now() - quiet_from > kLongestQuiet;
+    const bool dead = quiet && !has_bus(folder_);
+    if (quiet) quiet_from = link::WallClock::now();
+    auto latest = std::make_unique<record::Reader>(folder_);
+    if (latest->info().lineage != reader_->info().lineage)
+      throw vehicle::InputError(folder_.string() +
+                                ": the run was replaced or resumed while it was being followed");
+    reader_ = std::move(latest);
+    if (reader_->extent().volume != read_.volume || reader_->extent().bytes != read_.bytes) return true;
+    if (dead) break;
+  }
+  return false;
+}
+
+void Follower::finish(record::Observer& observer) {
+  for (const Nanos from : std::exchange(open_stretches_, {})) pass_on_stretch(observer, from, read_.to);
+}
+
+}  // namespace kestrel::watch
