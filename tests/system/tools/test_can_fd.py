@@ -119,6 +119,6 @@ def test_a_campaign_draws_the_rates(kestrel, tmp_path):
     drawn = [kestrel("generate", "--shape", "fd", "--seed", seed).stdout for seed in range(1, 13)]
     assert len({re.search(r"data_bitrate = (\d+)", text)[1] for text in drawn}) > 2
     options = "--fd", "--seeds", 8, "--kinds", "crash,flip", "--no-shrink"
-    printed = kestrel("campaign", *options, "--out", tmp_path / "out", status=None).stdout
+    printed = kestrel("campaign", *options, "--out", tmp_path / "out").stdout
     summary = summary_of(tmp_path / "out")
     assert "random vehicles with CAN FD" in printed and summary["runs"] == 8
