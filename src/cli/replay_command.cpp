@@ -19,7 +19,8 @@ void take_programs(vehicle::Vehicle& recorded, const vehicle::Vehicle& given) {
     const std::optional<NodeId> same = given.find_node(node.name);
     if (same && !node.retired) node.program = given.nodes[*same].program;
   }
-  if (recorded.plant && given.plant) recorded.plant->program = given.plant->program;
+  if (recorded.plant && given.plant && recorded.plant->fmu.has_value() == given.plant->fmu.has_value())
+    recorded.plant->program = given.plant->program;
 }
 
 // The vehicle and scenario come from the record, and the programs from where they are now.

@@ -1,6 +1,7 @@
 // A user's plant in a process of its own, which the bus process starts and waits for.
 #pragma once
 
+#include "fmu/plant.hpp"
 #include "link/messages.hpp"
 #include "link/program_log.hpp"
 #include "node/plant_model.hpp"
@@ -42,6 +43,7 @@ class PlantProcess final : public node::PlantModel {
   ProgramLog log_;
   WallClock::duration held_{};  // by the reader of its output
   std::optional<Channel> channel_;
+  std::optional<fmu::Workspace> workspace_;
   os::Child process_;
   Nanos now_{};
   std::vector<double> outputs_;

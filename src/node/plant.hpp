@@ -36,7 +36,8 @@ class Plant {
   // Before any node starts. `host` outlives the plant.
   virtual void on_start(PlantHost& host) = 0;
   // Moves the model on by `span`, over which no input changes. So a step of the vehicle file's comes in
-  // pieces if one does. Nodes see the outputs as they stand after the last piece.
+  // pieces if one does, unless the file has `fixed_step`. Nodes see the outputs as they stand after the last
+  // piece.
   virtual void on_step(Nanos span) = 0;
 };
 

@@ -44,8 +44,8 @@ std::span<const double> LocalPlant::advance(Nanos until, std::span<const InputCh
 
 void LocalPlant::step_to(Nanos time) {
   while (now_ < time) {
-    const Nanos span =
-        std::min(time - now_, vehicle_.plant.value().step);  // a resumed run begins with a leap
+    const vehicle::Plant& declared = vehicle_.plant.value();
+    const Nanos span = declared.fixed_step ? declared.step : std::min(time - now_, declared.step);
     now_ += span;
     if (before_callback) before_callback(now_);
     plant_.on_step(span);

@@ -1,5 +1,7 @@
 #include "sim/admission.hpp"
 
+#include "fmu/plant.hpp"
+
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -34,7 +36,9 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
     }
     if (!node.retired) require_program(node.name, node.program);
   }
-  if (vehicle.plant) require_program(vehicle::kPlantName, vehicle.plant->program);
+  if (!vehicle.plant) return;
+  vehicle.plant->fmu ? fmu::require_usable(*vehicle.plant)
+                     : require_program(vehicle::kPlantName, vehicle.plant->program);
 }
 
 // The whole run is judged by its latest vehicle.

@@ -101,6 +101,12 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
     fault.node = fault.segment ? random.pick_node(living_devices(*fault.segment)) : resolve(fault, random);
     if (fault.node == kNoNode) return "no node that it could strike is running";
   }
+  // One that is in force may since have been overridden by another.
+  if (fault.kind == FaultKind::force && !(fault.every && is_open(fault))) {
+    if (!on_force) return "the plant is not running";
+    at_end_of(fault, on_force({fault.value, fault.to, {}, {}}));
+    return std::nullopt;
+  }
   if (is_open(fault)) return "it is in force already";
   if (fault.every && is_on_bus(fault.kind) && !lasts(fault.kind) &&
       wire_of(fault).faults_waiting() >= kMostWaiting)

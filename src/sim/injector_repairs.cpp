@@ -49,7 +49,7 @@ Injector::Miss Injector::repair(const Fault& fault) {
   for (const Open& open : ended) {
     record::Fault noted = line(open.fault);
     noted.ends = std::exchange(noted.kind, FaultKind::repair);
-    write_down(open.fault, noted);
+    if (open.fault.kind != FaultKind::force) write_down(open.fault, noted);
     open.end();
   }
   // What was on both buses stays on the one that was not repaired.

@@ -40,7 +40,8 @@ std::string block(std::uint32_t type, const std::string& body, const std::string
 std::string file_header(const record::Reader& run, const Window& window) {
   std::string bytes =
       block(kSectionHeader, pack(kByteOrderMagic, std::uint16_t{1}, std::uint16_t{0}, std::int64_t{-1}));
-  for (const std::string_view name : kInterfaceNames) {
+  for (BusId bus = 0; bus < (window.segment ? 1 : kBusCount); ++bus) {
+    const std::string_view name = window.interface(run, bus);
     bytes +=
         block(kInterfaceDescription, pack(kLinkTypeSocketCan, std::uint16_t{0}, std::uint32_t{CANFD_MTU}),
               option(Option::interface_name, name) + option(Option::time_resolution, "\x09"));

@@ -36,12 +36,13 @@ enum class FaultKind : std::uint8_t {
   misled,        // the wire gave the node another frame, or verdict, than it gave most computers
   scarce,        // disk faults have left an accepted message on f or fewer computers
   garbled,       // flips made most computers keep a frame with other contents than were sent
+  force,         // overrides a value of the plant, as a [[force]] does; no record has it
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"crash",    "restart",    "pause",        "link_down", "bus_off",      "bus_down", "split",
      "flip",     "last_bit",   "noise",        "burst",     "babble",       "surge",    "power_cycle",
      "omission", "resume",     "disk_full",    "sync_fail", "disk_corrupt", "repair",   "leave",
-     "left",     "wrong_plan", "plan_refused", "misled",    "scarce",       "garbled"});
+     "left",     "wrong_plan", "plan_refused", "misled",    "scarce",       "garbled",  "force"});
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultKindNames.at(static_cast<std::size_t>(kind));
 }
@@ -66,7 +67,7 @@ constexpr bool strikes_software(FaultKind kind) {
 constexpr bool lasts(FaultKind kind) {
   using enum FaultKind;
   return (kind >= pause && kind <= split) || kind == noise || kind == babble || kind == surge ||
-         kind == disk_full || kind == sync_fail || kind == wrong_plan;
+         kind == disk_full || kind == sync_fail || kind == wrong_plan || kind == force;
 }
 
 }  // namespace kestrel::vehicle

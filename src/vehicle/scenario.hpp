@@ -64,6 +64,8 @@ struct Fault {
   bool newest = false;             // babble, with own_frames
   bool any_recent = false;         // babble, with own_frames
   double factor = 1;               // surge
+  std::size_t value = 0;           // force: as in a Force
+  std::optional<double> to{};      // force
 
   // If it strikes a segment or one of its devices. `node` and `nodes` are then stations of that segment.
   std::optional<SegmentId> segment{};

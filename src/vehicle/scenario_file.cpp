@@ -67,6 +67,8 @@ Grammar grammar_of(FaultKind kind) {
       return {{}, {"ends", "node", "bus", "class"}};
     case FaultKind::disk_corrupt:
       return {{"node"}, {}};
+    case FaultKind::force:
+      return {{"value"}, {"to", "for_ms"}};
     case FaultKind::omission:
     case FaultKind::resume:
     case FaultKind::left:
@@ -100,9 +102,11 @@ Enum read_choice(const TomlTable& table, std::string_view key, std::span<const s
 
 std::optional<FaultKind> read_kind(const TomlTable& table, std::string_view key) {
   Keys names;
-  for (const FaultKind kind : kScenarioKinds) names.push_back(name_of(kind));
+  std::vector kinds(kScenarioKinds.begin(), kScenarioKinds.end());
+  kinds.push_back(FaultKind::force);  // which no campaign draws
+  for (const FaultKind kind : kinds) names.push_back(name_of(kind));
   const auto index = table.choice(key, names);
-  return index ? std::optional(kScenarioKinds.at(*index)) : std::nullopt;
+  return index ? std::optional(kinds.at(*index)) : std::nullopt;
 }
 
 // To name a device is to name its segment.
@@ -236,6 +240,11 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   fault.any_recent = table.flag("any_recent").value_or(false);
   fault.ends = read_kind(table, "ends");
   fault.factor = table.number("factor", 0.001, 1000).value_or(1);
+  if (fault.kind == FaultKind::force) {
+    const Force forced = read_forced_value(table, vehicle);
+    fault.value = forced.value;
+    fault.to = forced.to;
+  }
   check_sense(fault, table, vehicle);
   check_remedy(fault, table);
   check_repeats(fault, table);
@@ -280,6 +289,9 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
   put(fault.own_frames, "own_frames", true);
   put(fault.newest, "newest", true);
   put(fault.any_recent, "any_recent", true);
+  if (fault.kind == FaultKind::force)
+    put(true, "value", toml_string(vehicle.plant.value().values[fault.value]));
+  put(fault.to.has_value(), "to", fault.to.value_or(0));
   put(true, "factor", fault.factor);
   put(fault.restart_after.has_value(), "restart_after_ms", toml_time(fault.restart_after.value_or(0ns), 1ms));
   put(fault.length.has_value(), "for_ms", toml_time(fault.length.value_or(0ns), 1ms));
@@ -297,7 +309,7 @@ std::string word_value(std::string_view key, std::string_view value) {
     for (const auto name : std::views::split(value, ',')) names.emplace_back(name.begin(), name.end());
     return toml_list(names);
   }
-  if (key == "node" || key == "class" || key == "segment") return toml_string(value);
+  if (key == "node" || key == "class" || key == "segment" || key == "value") return toml_string(value);
   if (numeric) return fmt::to_string(number);
   return value == "true" || value == "false" ? std::string(value) : toml_string(value);
 }

@@ -2,7 +2,10 @@
 
 import os
 import re
+import shutil
 import subprocess
+
+from fmus import needs_fmi
 
 # These move with the protocol: times, loads, positions and random bytes. Counts and words must match.
 FIGURE = re.compile(r'\d+\.\d+|(?<="t":)\d+|(?<="pos":)\d+|(?<=position )\d+|(?<="data":")\w+')
@@ -72,3 +75,19 @@ def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, envir
         ["bash", "-ec", "\n".join(job)], cwd=folder, env=environment | {"SEEDS": "2"}, check=True, timeout=600
     )
     assert (folder / "run.xml").exists() and (folder / "campaign.xml").exists()
+
+
+@needs_fmi
+def test_the_reaction_wheel_runs_as_it_is_printed(root, binary, environment, tmp_path):
+    folder = shutil.copytree(root / "examples/reaction_wheel", tmp_path / "example")
+    script, quotes = steps_of((root / "docs/reaction-wheel.md").read_text())
+    built = environment | {"PKG_CONFIG_PATH": binary.parent}
+    result = subprocess.run(["bash", "-ec", script], cwd=folder, env=built, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout[-3000:] + result.stderr[-3000:]
+    for quoted, printed in zip(quotes, result.stdout.split(END_OF_BLOCK + "\n")[:-1], strict=True):
+        assert shows(quoted, printed), f"The page quotes:\n{quoted}\nbut the output is:\n{printed}"
+    for run in ("calm", "faulty"):
+        angles = [
+            float(line.split(",")[3]) for line in (folder / run / "logs/plant.csv").read_text().split()[1:]
+        ]
+        assert 0.099 < angles[-1] and max(angles) < 0.101

@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "fmu/library.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::fmu {
+namespace {
+
+// A process runs one FMU.
+std::string& complaint() {
+  static std::string first;
+  return first;
+}
+
+}  // namespace
+
+void* library_symbol(const char* name) {
+  static void* const kLibrary = ::dlopen(KESTREL_FMI_LIBRARY, RTLD_NOW);
+  if (void* symbol = kLibrary == nullptr ? nullptr : ::dlsym(kLibrary, name)) return symbol;
+  throw vehicle::InputError(
+      fmt::format("the FMI Library is missing, which scripts/setup installs: {}", ::dlerror()));
+}
+
+void require(bool condition, std::string_view what) {
+  const std::string cause = std::exchange(complaint(), {});
+  if (!condition) throw vehicle::InputError(fmt::format("{}{}{}", what, cause.empty() ? "" : ": ", cause));
+}
+
+void hear(std::string_view message, bool is_complaint) {
+  fmt::print(stderr, "{}\n", message);
+  if (is_complaint && complaint().empty()) complaint() = message;
+}
+
+void provide_for(std::string_view tool) {
+  if (!tool.starts_with("PythonFMU")) return;
+  require(::dlopen(KESTREL_PYTHON_LIBRARY, RTLD_NOW | RTLD_GLOBAL) != nullptr,
+          "it needs " KESTREL_PYTHON_LIBRARY);
+}
+
+std::unique_ptr<Model> load(const std::filesystem::path& file, const std::filesystem::path& folder) {
+  jm_callbacks* callbacks = FMI(jm_get_default_callbacks)();
+  callbacks->log_level = jm_log_level_error;
+  callbacks->logger = [](jm_callbacks*, jm_string /*module*/, jm_log_level_enu_t, jm_string message) {
+    if (complaint().empty()) complaint() = message;
+  };
+  static fmi_import_context_t* const kContext = FMI(fmi_import_allocate_context)(callbacks);
+  const fmi_version_enu_t version = FMI(fmi_import_get_fmi_version)(kContext, file.c_str(), folder.c_str());
+  require(version == fmi_version_2_0_enu || version == fmi_version_3_0_enu, "it is not an FMU of FMI 2 or 3");
+  return version == fmi_version_2_0_enu ? load_fmi2(kContext, folder) : load_fmi3(kContext, folder);
+}
+
+}  // namespace kestrel::fmu

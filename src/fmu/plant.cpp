@@ -1,0 +1,113 @@
+#include "fmu/plant.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <utility>
+
+#include "os/child.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::fmu {
+
+using vehicle::InputError;
+
+Workspace::Workspace()
+    : path_(std::filesystem::absolute(std::filesystem::temp_directory_path()) / "kestrel-fmu-XXXXXX") {
+  os::checked(::mkdtemp(path_.data()) != nullptr ? 0 : -1, path_.c_str());
+}
+
+Workspace::~Workspace() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
+Plant::Plant(const vehicle::Plant& declared, const Workspace& workspace)
+    : declared_(declared),
+      model_(load(std::filesystem::absolute(declared.program[0]), workspace.path())),
+      inputs_(declared.inputs) {
+  using enum Variable::Use;
+  const vehicle::Fmu& fmu = declared.fmu.value();
+  for (const std::string& name : fmu.variables) {
+    variables_.push_back(variables_.size() < declared.inputs
+                             ? find(name, tunable, "is no input or tunable parameter")
+                             : find(name, computed, {}));
+  }
+  if (!declared.fixed_step && !model_->takes_any_step()) throw InputError("it needs fixed_step = true");
+  model_->load_binary();
+  model_->instantiate();
+  for (const auto& [name, number] : fmu.parameters)
+    find(name, initial, "is no parameter, and has no start value").set(number);
+  // A parameter keeps its own value until the input first changes.
+  for (const Variable& variable : std::span(variables_).first(declared.inputs)) {
+    if (variable.use == input) variable.set(0);
+  }
+}
+
+Variable Plant::find(const std::string& name, Variable::Use least_settable, std::string_view otherwise) {
+  const std::optional<Variable> variable = model_->find(name);
+  if (!variable) throw InputError(fmt::format("it has no variable {:?}", name));
+  if (!variable->get) throw InputError(fmt::format("its variable {:?} is not one number or Boolean", name));
+  if (variable->use > least_settable) throw InputError(fmt::format("its variable {:?} {}", name, otherwise));
+  return *variable;
+}
+
+void Plant::on_start(node::PlantHost& host) {
+  host_ = &host;
+  model_->initialize(Seconds(host.now()).count());
+  write_outputs();
+}
+
+void Plant::on_step(Nanos span) {
+  for (std::size_t input = 0; input < inputs_.size(); ++input) {
+    const double number = host_->read(declared_.values[input]);
+    if (std::exchange(inputs_[input], number) != number) variables_[input].set(number);
+  }
+  model_->step(Seconds(host_->now() - span).count(), Seconds(span).count());
+  write_outputs();
+}
+
+void Plant::write_outputs() {
+  for (std::size_t output = inputs_.size(); output < variables_.size(); ++output)
+    host_->write(declared_.values[output], variables_[output].get());
+}
+
+void Plant::finish() {
+  if (host_ != nullptr) model_->terminate();
+}
+
+void require_usable(const vehicle::Plant& declared) {
+  constexpr int kPatienceMs = 120'000;  // it may have an interpreter and libraries to load
+  const auto refuse = [&](std::string_view cause) {
+    throw InputError(fmt::format("plant: {}: {}", declared.program[0], cause));
+  };
+  if (::access(declared.program[0].c_str(), R_OK) != 0) refuse(std::strerror(errno));
+  const Workspace workspace;
+  const os::Fd answer(os::checked(::memfd_create("fmu", MFD_CLOEXEC), "memfd_create"));
+  os::Child child("fmu", [&] {
+    // What it prints belongs in the log of the run.
+    const os::Fd nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+    for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(nowhere.get(), output);
+    try {
+      const Plant tried(declared, workspace);
+      std::_Exit(0);
+    } catch (const std::exception& error) {
+      ::dprintf(answer.get(), "%s", error.what());
+    }
+    return 1;
+  });
+  pollfd ended{child.descriptor(), POLLIN, 0};
+  if (::poll(&ended, 1, kPatienceMs) == 0) refuse("it hangs as it is loaded");
+  const int status = child.wait();
+  std::array<char, 4000> cause{};
+  if (::pread(answer.get(), cause.data(), cause.size() - 1, 0) > 0) refuse(cause.data());
+  if (WIFSIGNALED(status))
+    refuse(fmt::format("it crashes as it is loaded: {}", ::strsignal(WTERMSIG(status))));
+  if (status != 0) refuse(fmt::format("it exits with status {} as it is loaded", WEXITSTATUS(status)));
+}
+
+}  // namespace kestrel::fmu

@@ -1,0 +1,47 @@
+// A plant that is an FMU. Its code is foreign, so it is loaded only in a process that is made for that.
+#pragma once
+
+#include "fmu/model.hpp"
+#include "node/plant.hpp"
+
+namespace kestrel::fmu {
+
+// A temporary folder to unpack an FMU in. The parent of that process keeps it, so that a kill leaves nothing.
+class Workspace {
+ public:
+  Workspace();
+  Workspace(const Workspace&) = delete;
+  Workspace& operator=(const Workspace&) = delete;
+  ~Workspace();
+
+  [[nodiscard]] const std::string& path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
+class Plant final : public node::Plant {
+ public:
+  // Throws vehicle::InputError unless the FMU suits the declaration, and can be instantiated.
+  Plant(const vehicle::Plant& declared, const Workspace& workspace);
+
+  void on_start(node::PlantHost& host) override;
+  void on_step(Nanos span) override;
+  // After the last step.
+  void finish();
+
+ private:
+  Variable find(const std::string& name, Variable::Use least_settable, std::string_view otherwise);
+  void write_outputs();
+
+  const vehicle::Plant& declared_;
+  std::unique_ptr<Model> model_;
+  std::vector<Variable> variables_;  // by the plant's values
+  std::vector<double> inputs_;       // as the FMU has them
+  node::PlantHost* host_ = nullptr;
+};
+
+// Tries that constructor in a child process. Throws vehicle::InputError with the cause.
+void require_usable(const vehicle::Plant& declared);
+
+}  // namespace kestrel::fmu

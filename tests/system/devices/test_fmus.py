@@ -1,0 +1,187 @@
+"""Plants that are FMUs: one that PythonFMU exports for FMI 2, and one in C for FMI 3."""
+
+import csv
+import os
+import re
+import subprocess
+import zipfile
+from pathlib import Path
+
+import pytest
+from fmus import PREFIX, PYTHONFMU, needs_fmi
+from runs import summary_of
+
+pytestmark = needs_fmi
+
+PYTHON_TANK = """
+from pythonfmu import Boolean, Fmi2Causality as Is, Fmi2Slave, Fmi2Variability as Varies, Integer, Real, String
+
+class Tank(Fmi2Slave):
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.inflow, self.area, self.level, self.trouble = 7.0, 1.0, 0.0, 0.0
+        self.setting, self.negated, self.full, self.label = 0, 0, False, ""
+        self.register_variable(Real("inflow", causality=Is.input))
+        self.register_variable(Real("area", causality=Is.parameter, variability=Varies.fixed))
+        self.register_variable(Real("level", causality=Is.parameter, variability=Varies.tunable))
+        self.register_variable(Real("trouble", causality=Is.input))
+        self.register_variable(Integer("setting", causality=Is.input, variability=Varies.discrete))
+        self.register_variable(Integer("negated", causality=Is.output, variability=Varies.discrete))
+        self.register_variable(Boolean("full", causality=Is.output, variability=Varies.discrete))
+        self.register_variable(String("label", causality=Is.output, variability=Varies.discrete))
+
+    def do_step(self, time, span):
+        self.level += self.inflow / self.area * span
+        self.negated, self.full = -min(self.setting, 255), self.level > 1.01
+        return self.trouble == 0
+"""
+DESCRIPTION = """<?xml version="1.0" encoding="UTF-8"?>
+<fmiModelDescription fmiVersion="3.0" modelName="tank" instantiationToken="tank">
+  <CoSimulation modelIdentifier="tank" canHandleVariableCommunicationStepSize="true"/>
+  <ModelVariables>
+    <Float64 name="time" valueReference="0" causality="independent"/>
+    <Float64 name="inflow" valueReference="1" causality="input" start="7"/>
+    <Float64 name="area" valueReference="2" causality="parameter" variability="fixed" start="1"/>
+    <Float64 name="level" valueReference="3" causality="output" initial="exact" start="0"/>
+    <Float64 name="trouble" valueReference="4" causality="input" start="0"/>
+    <UInt8 name="setting" valueReference="5" causality="input" start="0"/>
+    <Int32 name="negated" valueReference="6"/>
+    <Boolean name="full" valueReference="7"/>
+    <Float64 name="label" valueReference="8"><Dimension start="3"/></Float64>
+  </ModelVariables>
+  <ModelStructure><Output valueReference="3"/></ModelStructure>
+</fmiModelDescription>
+"""
+PLANT = """
+[plant]
+fmu = "tank.fmu"
+step_ms = 10
+inputs = ["valve", "setting", "trouble"]
+outputs = ["level", "negated", "full"]
+variables = { valve = "inflow" }
+parameters = { area = 2, level = 1 }
+"""
+FILLING = """
+duration_s = 0.2
+force = [{ value = "valve", to = 1, at_ms = 53, for_ms = 42 }, { value = "setting", to = 300.4, at_ms = 100 }]
+"""
+
+
+@pytest.fixture(scope="module")
+def binaries(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fmus")
+    (folder / "tank.py").write_text(PYTHON_TANK)
+    subprocess.run([PYTHONFMU, "build", "-f", "tank.py"], cwd=folder, check=True)
+    source, headers = Path(__file__).with_name("tank.c.in"), PREFIX / "include/FMI3"
+    names = set(re.findall(r"FMI3_Export \w+ +(\w+);", (headers / "fmi3Functions.h").read_text()))
+    unused = names - set(re.findall(r"(\w+)\(", source.read_text()))
+    (folder / "unused.c").write_text(
+        "".join(f"void {name}(void) {{ __builtin_trap(); }}\n" for name in unused)
+    )
+    compile_it = ["cc", "-shared", "-fPIC", "-I", headers, "-xc", source, "unused.c", "-o", "tank.so"]
+    subprocess.run(compile_it, cwd=folder, check=True)
+    return folder
+
+
+@pytest.fixture
+def fly(kestrel, six, binaries, tmp_path):
+    """`edit` is an OLD, NEW pair for the plant's table, FMI 3's description, and the place of its binary."""
+
+    def run(version, edit=("", ""), scenario=FILLING, status=0, command=("run", "--in-process")):
+        if version == 2:
+            (tmp_path / "tank.fmu").write_bytes((binaries / "Tank.fmu").read_bytes())
+        elif version == 3:
+            with zipfile.ZipFile(tmp_path / "tank.fmu", "w") as fmu:
+                fmu.writestr("modelDescription.xml", DESCRIPTION.replace(*edit))
+                fmu.write(binaries / "tank.so", f"binaries/{os.uname().machine}-linux/tank.so".replace(*edit))
+        (tmp_path / "vehicle.toml").write_text(six.read_text() + PLANT.replace(*edit))
+        (tmp_path / "scenario.toml").write_text(scenario)
+        (tmp_path / "temporary files").mkdir(exist_ok=True)
+        files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml", "--out", tmp_path / "run"
+        result = kestrel(
+            *command, *files, status=status, env=os.environ | {"TMPDIR": tmp_path / "temporary files"}
+        )
+        assert list((tmp_path / "temporary files").iterdir()) == []
+        return result
+
+    return run
+
+
+def rows(folder):
+    lines = (folder / "logs/plant.csv").read_text().splitlines()
+    return [{name: float(value) for name, value in row.items()} for row in csv.DictReader(lines)]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("fixed_step, open_s", [("true", 0.04), ("false", 0.042)])
+def test_variables_are_mapped(kestrel, fly, tmp_path, version, fixed_step, open_s):
+    fly(version, ("step_ms", f"fixed_step = {fixed_step}\nstep_ms"))
+    first, *_, last = rows(tmp_path / "run")
+    assert (first["level"], first["negated"], first["full"]) == (1, 0, 0)
+    assert (last["level"], last["negated"], last["full"]) == (pytest.approx(1 + open_s / 2), -255, 1)
+    assert any(given["file"].endswith("tank.fmu") for given in summary_of(tmp_path / "run")["inputs"])
+    kestrel("replay", tmp_path / "run", "--out", tmp_path / "again")
+    assert rows(tmp_path / "again") == rows(tmp_path / "run")
+
+
+def test_each_vehicle_of_a_fleet_has_an_instance_that_is_terminated(fly, tmp_path):
+    fly(3, command=("fleet", "--vehicles", 2))
+    folders = list((tmp_path / "run").glob("vehicle-*"))
+    assert [rows(folder)[-1]["level"] for folder in folders] == [pytest.approx(1.02)] * 2
+    assert all("terminated" in (folder / "logs/plant.log").read_text() for folder in folders)
+
+
+@pytest.mark.parametrize(
+    "version, old, new, cause",
+    [
+        (None, "", "", "No such file"),
+        (None, "tank.fmu", "scenario.toml", "it is not an FMU of FMI 2 or 3"),
+        (2, '"inflow" }', '"influx" }', 'it has no variable "influx"'),
+        (2, '"inflow" }', '"area" }', '"area" is no input or tunable parameter'),
+        (2, '"full"]', '"label"]', '"label" is not one number'),
+        (2, "{ valve =", "{ vlave =", '"vlave" is not among'),
+        (2, "step_ms", 'program = ["x"]\nstep_ms', "either a program or an fmu"),
+        (3, '"full"]', '"label"]', '"label" is not one number'),
+        (3, "{ area =", "{ negated =", '"negated" is no parameter'),
+        (3, '"3.0"', '"1.0"', "it is not an FMU of FMI 2 or 3"),
+        (3, "</ModelVariables>", "", "its description cannot be read"),
+        (
+            3,
+            'CoSimulation modelIdentifier="tank" canHandleVariableCommunicationStepSize="true"',
+            'ModelExchange modelIdentifier="tank"',
+            "it is not for co-simulation",
+        ),
+        (3, "-linux", "-windows", "its binary for this machine cannot be loaded"),
+        (3, 'Token="tank"', 'Token="other"', "it cannot be instantiated: the token is wrong"),
+        (3, 'Token="tank"', 'Token="crash"', "it crashes as it is loaded"),
+    ],
+)
+def test_a_wrong_fmu_is_refused_before_anything_starts(fly, tmp_path, version, old, new, cause):
+    assert cause in fly(version, (old, new), status=2).stderr
+    assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize("command", [("campaign", "--seeds", 2), ("fleet", "--vehicles", 2)])
+def test_other_commands_refuse_it_too(fly, command):
+    assert 'no variable "influx"' in fly(3, ('"inflow" }', '"influx" }'), status=2, command=command).stderr
+
+
+@pytest.mark.parametrize(
+    "version, trouble, error",
+    [
+        (2, 1, "step failed"),
+        (3, 1, "step failed: the tank has burst"),
+        (3, 2, "asked to end"),
+        (3, 3, "Aborted"),
+    ],
+)
+def test_an_fmu_that_fails_is_a_failure_of_the_plant(fly, tmp_path, version, trouble, error):
+    fly(
+        version,
+        scenario=f'duration_s = 0.2\nforce = [{{value = "trouble", to = {trouble}, at_ms = 100}}]',
+        status=1,
+    )
+    summary = summary_of(tmp_path / "run")
+    (failure,) = summary["program_failures"]
+    assert (failure["node"], failure["t"], summary["violations"]) == ("plant", 110_000, 0)
+    assert error in failure["error"]
