@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "can/any_bits.hpp"
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/passed.hpp"
 #include "protocol/core/order/machine.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -142,6 +145,24 @@ TEST(Fd, AClassicFrameIsNoDataEvenIfItEqualsAFold) {
   OneStream one(8, 32);
   const can::Frame frame = one.frame({}, can::Bytes{}).frame;
   EXPECT_FALSE(one.machine.take(decode(one.plan, frame), frame).taken);
+}
+
+TEST(Fd, AJoinerGetsBackEachFrameThatHasPassedWithItsWholeFold) {
+  const OneStream one(8, 64);
+  std::array<std::uint8_t, 128> room{};
+  std::array<std::uint8_t, can::kMaxFdBytes> bytes{};
+  std::iota(bytes.begin(), bytes.end(), 1);
+  for (std::uint8_t code = 0; code < 16; ++code) {
+    Passed passed(one.plan, room);
+    passed.begin({});
+    const can::Frame frame = folded({.id = 5, .dlc = code}, bytes.data());
+    ASSERT_TRUE(passed.add(frame, bytes.data(), {}));
+    int seen = 0;
+    passed.for_each([&](const can::Frame& kept, Payload payload, Nanos /*at*/) {
+      seen += kept == frame && std::ranges::equal(payload.of(kept), Payload(bytes.data()).of(frame)) ? 1 : 0;
+    });
+    EXPECT_EQ(seen, 1) << int{code};
+  }
 }
 
 TEST(Fd, AVouchHas56BitsOfHash) {

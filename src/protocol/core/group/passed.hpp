@@ -37,7 +37,7 @@ class Passed {
              kHeadBits);
     out_.put(gap, after_pause ? kGapBits : short_gap_bits_);
     out_.put(frame.id, id_bits(frame));
-    out_.put(word_of(frame), 8 * frame.size());
+    out_.put(word_of(frame), data_bits(frame));
     if (framing_.fd()) {
       out_.put(payload ? 1 : 0, 1);
       for (const std::uint8_t byte : bytes) out_.put(byte, 8);
@@ -56,7 +56,7 @@ class Passed {
                        .remote = (head & 2) != 0,
                        .dlc = static_cast<std::uint8_t>(head >> 2 & 15)};
       frame.id = static_cast<std::uint32_t>(in.get(id_bits(frame)));
-      frame.data = std::bit_cast<can::Bytes>(in.get(8 * frame.size()));
+      frame.data = std::bit_cast<can::Bytes>(in.get(data_bits(frame)));
       const bool fd = framing_.fd() && in.get(1) != 0;
       std::array<std::uint8_t, can::kMaxFdBytes> bytes;
       for (int byte = 0; fd && byte < can::kFdSizes[frame.dlc]; ++byte)
@@ -70,6 +70,10 @@ class Passed {
   static constexpr int kGapBits = 28;
   static constexpr std::size_t kMostBits = kHeadBits + kGapBits + 29 + 64;
 
+  // A fold has all of them, however short its frame is.
+  [[nodiscard]] int data_bits(const can::Frame& frame) const {
+    return framing_.fd() && !frame.remote ? 64 : 8 * frame.size();
+  }
   static int id_bits(const can::Frame& frame) { return frame.extended ? 29 : 11; }
 
   std::span<std::uint8_t> room_;
