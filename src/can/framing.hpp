@@ -31,9 +31,17 @@ struct Framing {
   }
   [[nodiscard]] constexpr double mean_bits(int size, bool extended = false) const {
     if (!fd()) return can::mean_bits(size, extended);
-    const double fast = stuffable(size) * (1 + kStuffRate) + fixed(size) + (ratio - 1) / 2.0;
-    return header(extended) * (1 + kStuffRate) + kTail +
-           std::max<double>(fast / ratio, rounded(stuffable(size) + fixed(size)));
+    // The data phase is rounded up, so its stuff bits are counted by their odds: one in three, for ten bits.
+    const int chances = (stuffable(size) + 5) / 10;
+    double sum = 0;
+    double all = 0;
+    double odds = 1;
+    for (int stuffed = 0; stuffed <= chances; ++stuffed) {
+      sum += odds * rounded(stuffable(size) + stuffed + fixed(size));
+      all += odds;
+      odds *= (chances - stuffed) / (2.0 * (stuffed + 1));
+    }
+    return header(extended) * (1 + kStuffRate) + kTail + sum / all;
   }
   // No frame of the bus outlasts this, classic ones included.
   [[nodiscard]] constexpr int longest_bits() const {

@@ -196,7 +196,7 @@ TEST(Fd, TheCostModelAgreesWithTheEncoder) {
           ASSERT_LE(bits, framing.worst_bits(size, extended));
           sum += bits;
         }
-        EXPECT_NEAR(sum / kFrames, framing.mean_bits(size, extended), 1.5) << int{ratio} << " " << size;
+        EXPECT_NEAR(sum / kFrames, framing.mean_bits(size, extended), 1) << int{ratio} << " " << size;
       }
     }
   }
