@@ -33,14 +33,16 @@ class OneAtATime : public Controllers {
     }
   }
 
-  // Once the stack has given all its commands.
-  void hand_over() {
+  // Once the stack has given all its commands. Frames wait unless their base identifiers are below `limit`.
+  void hand_over(std::uint32_t limit) {
     const auto rank = [](const std::optional<Frame>& box) {
       return box ? std::uint64_t{box->arbitration_key()} : UINT64_MAX;
     };
-    if (handed_) return;
-    handed_ = std::ranges::min(boxes_, {}, rank);
-    if (handed_) adapter_.load(0, 0, *handed_);
+    if (const auto best = std::ranges::min(boxes_, {}, rank); best && best->base_id() < limit) offer(*best);
+  }
+  // It goes only if the adapter is empty.
+  void offer(const Frame& frame) {
+    if (!handed_) adapter_.load(0, 0, handed_.emplace(frame));
   }
 
  protected:

@@ -14,5 +14,8 @@ protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle);
 Nanos stock_beat(const vehicle::Vehicle& vehicle);
 // Lengthens the timeouts, which have been laid out for frames that follow each other at once.
 void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Timing& timing);
+// A life-sign may wait in its node behind a slower frame, and so miss the next beat. Each node is therefore called
+// twice in the time for which it may be silent.
+void lay_out_stock_slots(const vehicle::Vehicle& vehicle, protocol::core::Plan& plan);
 
 }  // namespace kestrel::deploy
