@@ -1,8 +1,8 @@
 #include "c_program.hpp"
 
 #include "failure.hpp"
-#include "link/node_process.hpp"
 #include "link/plant_process.hpp"
+#include "serve.hpp"
 
 namespace kestrel::api {
 
@@ -18,7 +18,7 @@ CProgram::CProgram(std::function<void()> serve)
     : coroutine_([this, serve = std::move(serve)] { failure_ = report_failure_of(serve); }) {}
 
 CNode::CNode(const kestrel_options& options)
-    : CProgram([this] { link::serve_program(*this); }), options_(options) {}
+    : CProgram([this] { api::serve(*this); }), options_(options) {}
 
 bool CNode::receive(kestrel_event& event, Nanos until) {
   if (events_.empty()) wait_for(until, true);

@@ -1,8 +1,8 @@
 #include "kestrel.hpp"
 
 #include "failure.hpp"
-#include "link/node_process.hpp"
 #include "link/plant_process.hpp"
+#include "serve.hpp"
 
 namespace kestrel {
 namespace {
@@ -14,7 +14,7 @@ int exit_status_of(const std::function<void()>& serve) {
 }  // namespace
 
 int run(node::Application& application) {
-  return exit_status_of([&] { link::serve_program(application); });
+  return exit_status_of([&] { api::serve(application); });
 }
 
 int run(node::Plant& plant) {

@@ -3,12 +3,14 @@
 #include <thread>
 
 #include "cli/bus_address.hpp"
+#include "cli/node_on_can.hpp"
 #include "link/acceptor.hpp"
 #include "link/launcher.hpp"
 #include "os/output.hpp"
 #include "store/disk_guard.hpp"
 #include "store/launcher_folder.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -16,14 +18,22 @@ namespace {
 class NodeCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {bus_argument(address_),
+    Argument bus = bus_argument(address_);
+    bus.help += ". With --can, the vehicle file";
+    return {bus,
             {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
-            {"--dir", &dir_, "Over TCP, the folder for the disks and logs of this machine's nodes"},
+            {"--can", &interface_, "Run one node in real time on this SocketCAN interface"},
+            {"--dir", &dir_, "Over TCP or with --can, the folder for the disks and logs of this machine's nodes"},
             {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
   }
 
   int run() override {
     os::outlive_output();
+    if (interface_) {
+      if (names_.size() != 1 || dir_.empty())
+        throw vehicle::InputError("use: kestrel node --can INTERFACE VEHICLE NODE --dir DIR");
+      return run_on_can({*interface_, dir_, names_[0]}, vehicle::load_vehicle(address_));
+    }
     const bool remote = address_.starts_with(link::kTcpScheme);
     if (!remote && !dir_.empty())
       throw vehicle::InputError("--dir is for TCP: here the disks are in the run's folder");
@@ -94,13 +104,14 @@ class NodeCommand final : public Command {
   }
 
   std::string address_;
+  std::optional<std::string> interface_;
   std::vector<std::string> names_;
   std::filesystem::path dir_;
   int wait_s_ = 30;
 };
 
 const bool kNodeListed =
-    list<NodeCommand>("node", "Attach nodes to a running bus, and restart them when it asks",
+    list<NodeCommand>("node", "Attach nodes to a running bus, or run one on a real CAN interface",
                       "kestrel node runs/bench imu-a imu-b");
 
 }  // namespace

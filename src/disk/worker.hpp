@@ -15,6 +15,7 @@ class Worker {
   ~Worker();
 
   void begin();
+  [[nodiscard]] bool busy() const { return state_ == State::begun; }
   // Waits for the job, and returns its result.
   bool finish();
 

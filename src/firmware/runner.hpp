@@ -8,7 +8,7 @@
 
 namespace kestrel::firmware {
 
-class Runner final : public node::ApplicationHost {
+class Runner : public node::ApplicationHost {
  public:
   // For what the application submits during one call into the stack. The rest is refused as queue_full.
   static constexpr std::size_t kQueueBytes = 1024;
@@ -20,6 +20,9 @@ class Runner final : public node::ApplicationHost {
   // A computer also waits for as long as the others' may take.
   void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
 
+ protected:
+  void on_deliver(node::Position first, std::span<const protocol::Entry> entries) override;
+
  private:
   // Each returns whether the application has had a turn that the stack must answer.
   bool take(const Input& input, Sleeper& sleeper);
@@ -30,7 +33,6 @@ class Runner final : public node::ApplicationHost {
   void switch_off();
 
   [[nodiscard]] std::uint32_t life() const override { return boot_.life; }
-  void on_deliver(node::Position first, std::span<const protocol::Entry> entries) override;
 
   const Boot& boot_;
   std::optional<Nanos> off_by_;  // once it is winding down

@@ -19,14 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 using vehicle::InputError;
 
-void require_program(std::string_view name, const std::vector<std::string>& program) {
-  if (program.empty()) return;
-  const std::string& file = program.front();
-  if (link::interpreter_of(file) != nullptr ? fs::exists(file) : provenance::can_run(file)) return;
-  const bool there = file.find('/') != std::string::npos && fs::exists(file);
-  throw InputError(fmt::format("{}: {}: {}", name, file, std::strerror(there ? EACCES : ENOENT)));
-}
-
 void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
   for (const vehicle::Node& node : vehicle.nodes) {
     if (node.program.empty() || nodes == Nodes::by_hand) continue;
@@ -125,6 +117,14 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
 }
 
 }  // namespace
+
+void require_program(std::string_view name, const std::vector<std::string>& program) {
+  if (program.empty()) return;
+  const std::string& file = program.front();
+  if (link::interpreter_of(file) != nullptr ? fs::exists(file) : provenance::can_run(file)) return;
+  const bool there = file.find('/') != std::string::npos && fs::exists(file);
+  throw InputError(fmt::format("{}: {}: {}", name, file, std::strerror(there ? EACCES : ENOENT)));
+}
 
 bool DiskRoll::hear(NodeId computer, bool written, std::optional<record::Position> highest) {
   DiskRoll next = *this;

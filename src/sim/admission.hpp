@@ -6,6 +6,9 @@
 
 namespace kestrel::sim {
 
+// Throws vehicle::InputError if that node has a program which cannot be run.
+void require_program(std::string_view name, const std::vector<std::string>& program);
+
 // A resumed run on disks that know nothing of its last part would give out the same positions again.
 class DiskRoll {
  public:

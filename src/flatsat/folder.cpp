@@ -1,0 +1,103 @@
+#include "flatsat/folder.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <thread>
+
+#include "record/chunk_file.hpp"
+#include "vehicle/text_file.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::flatsat {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using vehicle::InputError;
+
+// Each machine has its programs in a place of its own, and they are no part of the plan.
+vehicle::Vehicle without_programs(vehicle::Vehicle vehicle) {
+  for (vehicle::Node& node : vehicle.nodes) node.program.clear();
+  vehicle.plant.reset();
+  return vehicle;
+}
+
+std::vector<fs::path> vehicle_files(const fs::path& folder) {
+  std::vector<fs::path> files;
+  std::error_code has_none;
+  for (const fs::directory_entry& node : fs::directory_iterator(folder / "nodes", has_none)) {
+    if (const fs::path file = NodeFolder(folder, node.path().filename()).vehicle_file(); exists(file))
+      files.push_back(file);
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+}  // namespace
+
+Nanos wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+bool is_folder(const fs::path& folder) { return !folder.empty() && !vehicle_files(folder).empty(); }
+
+vehicle::Vehicle vehicle_of(const fs::path& folder) {
+  const std::vector<fs::path> files = vehicle_files(folder);
+  vehicle::Vehicle first = vehicle::load_vehicle(files.at(0));
+  for (const fs::path& file : files) {
+    if (vehicle::load_vehicle(file) != first)
+      throw InputError(fmt::format("{} and {} are different vehicles", files[0].string(), file.string()));
+  }
+  return first;
+}
+
+void NodeFolder::prepare(const vehicle::Vehicle& vehicle) const {
+  if (exists(root_ / record::kRecordFile) || (exists(root_ / "disks") && !is_folder(root_)))
+    throw InputError(fmt::format("{} holds a simulated run; choose another --dir", root_.string()));
+  const vehicle::Vehicle planned = without_programs(vehicle);
+  if (is_folder(root_) && vehicle_of(root_) != planned) {
+    throw InputError(fmt::format("{} holds the disks and histories of another vehicle file; choose another --dir",
+                                 root_.string()));
+  }
+  std::error_code error;
+  if (fs::create_directories(own_, error); error)
+    throw InputError(fmt::format("{}: {}", own_.string(), error.message()));
+  const os::FileLock held = lock();
+  if (exists(vehicle_file())) return;
+  vehicle::write_text(vehicle_file(), to_toml(planned));
+  // The disk means nothing without it.
+  for (const fs::path& path : {vehicle_file(), own_, own_.parent_path(), root_}) vehicle::sync_to_disk(path);
+}
+
+// A life that has just been killed may take a moment to end.
+os::FileLock NodeFolder::lock() const {
+  constexpr int kTries = 200;
+  os::FileLock held(own_ / "lock");
+  for (int tries = 0; !held.try_lock_byte(0); ++tries) {
+    if (tries == kTries) throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
+    std::this_thread::sleep_for(5ms);
+  }
+  return held;
+}
+
+void NodeFolder::note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const {
+  if (!exists(failure_file(life))) vehicle::write_text(failure_file(life), fmt::format("{}\n{}", cause, error));
+}
+
+std::uint32_t NodeFolder::lives() const {
+  std::uint32_t count = 0;
+  while (exists(history_file(count + 1))) ++count;
+  return count;
+}
+
+// After a power cut the file may be empty.
+LifeTimes NodeFolder::times(std::uint32_t life) const {
+  std::array<char, sizeof(LifeTimes)> bytes{};
+  std::ifstream(times_file(life), std::ios::binary).read(bytes.data(), bytes.size());
+  return std::bit_cast<LifeTimes>(bytes);
+}
+
+fs::path NodeFolder::file(std::uint32_t life, std::string_view kind) const {
+  return own_ / fmt::format("life-{}.{}", life, kind);
+}
+
+}  // namespace kestrel::flatsat

@@ -1,0 +1,61 @@
+// The folder of nodes that run on real interfaces. Each node writes only its own files, so the folders of
+// several machines can be copied into one.
+//
+//   disks/node-NN/                a computer's log, as in a run's folder
+//   nodes/NAME/vehicle.toml       the vehicle that the node runs
+//   nodes/NAME/life-N.jsonl       the history of one life, in microseconds of the wall clock
+//   nodes/NAME/life-N.times       a LifeTimes
+//   nodes/NAME/life-N.failure     if its program failed: the cause on one line, and then the error
+#pragma once
+
+#include <filesystem>
+
+#include "os/file_lock.hpp"
+#include "vehicle/vehicle.hpp"
+
+namespace kestrel::flatsat {
+
+// Since 1970.
+Nanos wall_now();
+
+// By the wall clock. A node keeps these up to date in a mapped file, since it cannot say when it is killed.
+struct LifeTimes {
+  Nanos started{};
+  Nanos alive{};
+  // Vehicle time is the wall clock less this, or 0 if it has never been known. It stands in for a battery clock.
+  Nanos vehicle_zero{};
+};
+
+// Whether any node has run with that folder.
+bool is_folder(const std::filesystem::path& folder);
+// The vehicle that they run. Throws vehicle::InputError if they differ in that.
+vehicle::Vehicle vehicle_of(const std::filesystem::path& folder);
+
+class NodeFolder {
+ public:
+  NodeFolder(const std::filesystem::path& folder, const std::string& name)
+      : root_(folder), name_(name), own_(folder / "nodes" / name) {}
+
+  // Makes it, and saves the vehicle. Throws vehicle::InputError if it holds a run or another vehicle.
+  void prepare(const vehicle::Vehicle& vehicle) const;
+  // Throws vehicle::InputError if the node is running.
+  [[nodiscard]] os::FileLock lock() const;
+  // Keeps only the first of a life.
+  void note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const;
+
+  [[nodiscard]] std::uint32_t lives() const;
+  [[nodiscard]] LifeTimes times(std::uint32_t life) const;
+  [[nodiscard]] std::filesystem::path vehicle_file() const { return own_ / "vehicle.toml"; }
+  [[nodiscard]] std::filesystem::path history_file(std::uint32_t life) const { return file(life, "jsonl"); }
+  [[nodiscard]] std::filesystem::path times_file(std::uint32_t life) const { return file(life, "times"); }
+  [[nodiscard]] std::filesystem::path failure_file(std::uint32_t life) const { return file(life, "failure"); }
+
+ private:
+  [[nodiscard]] std::filesystem::path file(std::uint32_t life, std::string_view kind) const;
+
+  std::filesystem::path root_;
+  std::string name_;
+  std::filesystem::path own_;
+};
+
+}  // namespace kestrel::flatsat

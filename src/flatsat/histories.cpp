@@ -1,0 +1,140 @@
+#include "flatsat/histories.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <fstream>
+#include <sstream>
+
+#include "flatsat/folder.hpp"
+#include "record/history_parser.hpp"
+#include "record/json_lines.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::flatsat {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+struct Time {
+  Nanos value{};
+  std::size_t from = 0;  // in its line
+  std::size_t size = 0;
+};
+
+// Without parsing the line, which the checker's parser is about to do anyway.
+std::optional<Time> time_in(std::string_view line, std::string_view quoted_key) {
+  const std::size_t key = line.find(quoted_key);
+  if (key == std::string_view::npos) return std::nullopt;
+  const std::size_t from = std::min(line.find_first_not_of(": ", key + quoted_key.size()), line.size());
+  std::int64_t micros = 0;
+  const auto [end, error] = std::from_chars(line.data() + from, line.data() + line.size(), micros);
+  if (error != std::errc{} || micros < 0 || micros > kNever / 1us) return std::nullopt;
+  return Time{micros * 1us, from, static_cast<std::size_t>(end - line.data()) - from};
+}
+
+// A power cut may leave half a line at the end of a node's history, or zeros.
+void for_each_whole_line(const fs::path& file, auto visit) {
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line) && !lines.eof() && line.find('\0') == std::string::npos;) {
+    if (!visit(line)) return;
+  }
+}
+
+class Merger {
+ public:
+  Merger(const fs::path& folder, const vehicle::Vehicle& vehicle)
+      : folder_(folder), vehicle_(vehicle), format_(vehicle) {
+    for (const vehicle::Node& node : vehicle.nodes) {
+      const NodeFolder own(folder, node.name);
+      const std::uint32_t lives = own.lives();
+      if (lives != 0 && ::access(folder.c_str(), W_OK) == 0) locks_.push_back(own.lock());
+      for (std::uint32_t life = 1; life <= lives; ++life) note_first_view(own.history_file(life));
+    }
+    if (zero_ == kNever) {
+      throw vehicle::InputError(fmt::format(
+          "{}: no node has been a member yet. The first view needs every computer", folder.string()));
+    }
+  }
+
+  void add_node(NodeId node) {
+    const NodeFolder own(folder_, vehicle_.nodes[node].name);
+    const std::uint32_t lives = own.lives();
+    const bool late = lives == 0 || own.times(1).started > zero_;
+    if (late) add({.kind = record::FaultKind::crash, .node = node});
+    Nanos last = std::min(own.times(1).started, zero_);
+    for (std::uint32_t life = 1; life <= lives; ++life) {
+      const LifeTimes times = own.times(life);
+      last = std::max(last + 1us, times.started);
+      if (life > 1 || late) add({.at = last - zero_, .kind = record::FaultKind::restart, .node = node});
+      for_each_whole_line(own.history_file(life), [&](std::string& line) {
+        last = std::max(last, add(line));
+        return true;
+      });
+      last = std::max(last, times.alive) + 1us;
+      add({.at = last - zero_, .kind = record::FaultKind::crash, .node = node});
+      if (!exists(own.failure_file(life))) continue;
+      const std::string text = vehicle::read_text(own.failure_file(life));
+      failures.push_back({last - zero_, vehicle_.nodes[node].name, life, text.substr(0, text.find('\n')),
+                          text.substr(text.find('\n') + 1)});
+    }
+  }
+
+  // They come first, so that the parser's line numbers are that file's.
+  void add_users_faults() {
+    std::ifstream file(folder_ / "faults.jsonl");
+    for (std::string line; std::getline(file, line);) add(line);
+  }
+
+  std::stringstream lines;
+  std::vector<record::ProgramFailure> failures;
+
+ private:
+  void note_first_view(const fs::path& history) {
+    for_each_whole_line(history, [&](const std::string& line) {
+      const std::optional<Time> at = line.starts_with(R"({"ev":"view")") ? time_in(line, R"("t")") : std::nullopt;
+      if (at) zero_ = std::min(zero_, at->value);
+      return !at;
+    });
+  }
+
+  // Returns its time by the wall clock.
+  Nanos add(std::string& line) {
+    const auto shift = [&](std::string_view key) {
+      const std::optional<Time> time = time_in(line, key);
+      if (time) line.replace(time->from, time->size, std::to_string((time->value - zero_) / 1us));
+      return time ? time->value : kLongAgo;
+    };
+    if (line.find(R"("fault")") != std::string::npos) shift(R"("until")");
+    const Nanos at = shift(R"("t")");
+    lines << line << '\n';
+    return at;
+  }
+
+  void add(const record::Fault& fault) {
+    std::string line;
+    format_.append(line, fault);
+    lines << line;
+  }
+
+  const fs::path& folder_;
+  const vehicle::Vehicle& vehicle_;
+  record::LineFormat format_;
+  std::vector<os::FileLock> locks_;
+  Nanos zero_ = kNever;
+};
+
+}  // namespace
+
+std::vector<record::ProgramFailure> replay(const fs::path& folder, const vehicle::Vehicle& vehicle,
+                                           record::Observer& observer) {
+  Merger merger(folder, vehicle);
+  merger.add_users_faults();
+  for_each_node(vehicle.all_nodes(), [&](NodeId node) { merger.add_node(node); });
+  record::parse_history(merger.lines, (folder / "faults.jsonl, and then the histories").string(), vehicle, observer);
+  std::ranges::sort(merger.failures, {}, &record::ProgramFailure::at);
+  return merger.failures;
+}
+
+}  // namespace kestrel::flatsat

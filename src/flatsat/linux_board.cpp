@@ -1,0 +1,87 @@
+#include "flatsat/linux_board.hpp"
+
+#include <poll.h>
+
+namespace kestrel::flatsat {
+namespace {
+
+// At the end of a sync, and at whether the interface has room again. Neither has a descriptor.
+constexpr Nanos kLookEvery = std::chrono::microseconds(500);
+
+}  // namespace
+
+firmware::Input LinuxBoard::wait(Nanos until) {
+  using Kind = firmware::Input::Kind;
+  for (bool stops = false;;) {
+    // The event first, so that none is later than `now`.
+    const std::optional<can::Event> event = stops ? std::nullopt : read();
+    const Nanos before = due_;
+    const Nanos now = read_clock();
+    if (stops) {
+      record_.add(record::Fault{.at = now, .kind = record::FaultKind::leave});
+      return {now, {}, Kind::switch_off};
+    }
+    if (event) {
+      note_trouble(*event, now);
+      return {now, *event, Kind::event};
+    }
+    if (now >= before + pause_) continue;  // it may have been paused since it looked at the socket
+    if (until == kLongAgo) return {now};
+    if (disk_.log && disk_.log->syncing() && disk_.medium->has_synced()) {
+      const bool ok = disk_.log->finish_sync();
+      disk_.log->next_sync();
+      return {now, {}, ok ? Kind::synced : Kind::sync_failed};
+    }
+    if (now >= until) return {now};
+    stops = sleep(now, until);
+  }
+}
+
+// It wakes well within the shortest pause, or it could not tell when one began.
+bool LinuxBoard::sleep(Nanos now, Nanos until) {
+  write();
+  const bool looks = unwritten_ || (disk_.log && disk_.log->syncing());
+  due_ = std::min(until, now + (looks ? kLookEvery : pause_ / 2));
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(due_ - now);
+  const timespec timeout{seconds.count(), (due_ - now - seconds).count()};
+  std::array files{pollfd{socket_.fd(), POLLIN, 0}, pollfd{stop_.fd(), POLLIN, 0}};
+  ::ppoll(files.data(), files.size(), &timeout, nullptr);
+  return files[1].revents != 0 && stop_.take();
+}
+
+Nanos LinuxBoard::read_clock() {
+  const Nanos now = socketcan::steady_now();
+  if (now >= due_ + pause_)
+    record_.add(record::Fault{.at = due_, .until = now, .kind = record::FaultKind::pause});
+  record_.note_alive(now);
+  return due_ = now;
+}
+
+// A frame that the kernel has not taken is replaced, since the driver hands over the next only once it has given that up.
+void LinuxBoard::load(BusId /*bus*/, int /*mailbox*/, const can::Frame& frame) {
+  handed_ = frame;
+  unwritten_ = true;
+  write();
+}
+
+void LinuxBoard::write() { unwritten_ = unwritten_ && !socket_.write(handed_); }
+
+std::optional<can::Event> LinuxBoard::read() {
+  std::optional<can::Event> event = socket_.read();
+  if (!event) return event;
+  // The kernel's timestamps are late, and the stack's must not be.
+  event->started = event->at = last_event_ = std::max(last_event_, event->at - jitter_);
+  if (event->kind == can::EventKind::send_failed) event->frame = handed_;
+  return event;
+}
+
+void LinuxBoard::note_trouble(const can::Event& event, Nanos now) {
+  using enum record::FaultKind;
+  if (event.kind == can::EventKind::send_failed && !event.unacknowledged)
+    record_.add(record::Fault{.at = now, .kind = omission, .buses = bus_bit(0)});
+  const bool off = event.state == can::ErrorState::bus_off;
+  if (std::exchange(bus_off_, off) != off)
+    record_.add(record::Fault{.at = now, .kind = off ? bus_off : repair, .buses = bus_bit(0), .ends = bus_off});
+}
+
+}  // namespace kestrel::flatsat

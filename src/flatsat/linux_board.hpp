@@ -1,0 +1,54 @@
+// A Linux process as a node's board: a CAN socket for its stock adapter, a folder for its disk, and a signal to
+// switch it off. It also records the faults that it can see for itself.
+#pragma once
+
+#include "disk/disk_log.hpp"
+#include "firmware/board.hpp"
+#include "flatsat/life_record.hpp"
+#include "flatsat/stop_signal.hpp"
+#include "socketcan/socket.hpp"
+
+namespace kestrel::flatsat {
+
+struct Disk {
+  std::shared_ptr<disk::Medium> medium;
+  std::unique_ptr<disk::DiskLog> log;  // null unless the node is a computer
+};
+
+class LinuxBoard final : public firmware::Board, can::Controllers {
+ public:
+  // To be kept from running for `pause` or more counts as one.
+  LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
+             const Disk& disk, LifeRecord& record)
+      : socket_(interface), jitter_(hardware.jitter), pause_(pause), disk_(disk), record_(record) {}
+
+  [[nodiscard]] can::Controllers& controllers() override { return *this; }
+  firmware::Input wait(Nanos until) override;
+
+ private:
+  void load(BusId bus, int mailbox, const can::Frame& frame) override;
+  void abort(BusId /*bus*/, int /*mailbox*/) override {}
+  // A socket shows only frames that have ended.
+  [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return {last_event_, false}; }
+
+  Nanos read_clock();
+  void write();
+  std::optional<can::Event> read();
+  void note_trouble(const can::Event& event, Nanos now);
+  // Returns whether the node has been asked to stop.
+  bool sleep(Nanos now, Nanos until);
+
+  socketcan::Socket socket_;
+  StopSignal stop_;
+  Nanos jitter_;
+  Nanos pause_;
+  const Disk& disk_;
+  LifeRecord& record_;
+  can::Frame handed_;       // last
+  bool unwritten_ = false;  // the kernel has yet to take that
+  bool bus_off_ = false;
+  Nanos last_event_ = kLongAgo;
+  Nanos due_ = kNever;  // by when it should next read the clock
+};
+
+}  // namespace kestrel::flatsat

@@ -1,0 +1,126 @@
+#include "flatsat/node.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <random>
+
+#include "deploy/core_layout.hpp"
+#include "deploy/deployment.hpp"
+#include "flatsat/linux_board.hpp"
+#include "flatsat/recording_runner.hpp"
+#include "node/log_options.hpp"
+#include "os/inheritance.hpp"
+#include "protocol/core/computer.hpp"
+#include "protocol/core/on_stock_adapter.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/revision.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::flatsat {
+namespace {
+
+namespace core = protocol::core;
+using vehicle::InputError;
+
+// vcan hands a frame to each socket on the processor that wrote it, so writers on two give two orders.
+void keep_to_first_processor() {
+  cpu_set_t allowed;
+  os::checked(::sched_getaffinity(0, sizeof allowed, &allowed), "sched_getaffinity");
+  for (int processor = CPU_SETSIZE - 1; CPU_COUNT(&allowed) > 1; --processor) CPU_CLR(processor, &allowed);
+  os::checked(::sched_setaffinity(0, sizeof allowed, &allowed), "sched_setaffinity");
+}
+
+// It is never commissioned, since an empty folder may as well be one whose log was lost.
+Disk open_disk(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self, LifeRecord& record) {
+  if (!vehicle.nodes[self].is_computer()) return {};
+  const auto medium = disk::file_medium(disk::disk_folder(placement.folder, self));
+  if (record.life() > 1 && disk::is_empty(*medium)) {
+    record.add(record::Fault{
+        .at = socketcan::steady_now(), .kind = record::FaultKind::restart, .disk = record::DiskFate::empty});
+  }
+  disk::LogOptions options = node::log_options(vehicle, {});
+  options.puts_off_syncs = false;
+  options.overlaps_syncs = false;
+  return {medium, std::make_unique<disk::DiskLog>(medium, options)};
+}
+
+template <class Stack>
+void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot, LinuxBoard& board,
+         node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
+  struct Whole final : core::OnStockAdapter<Stack> {
+    using core::OnStockAdapter<Stack>::OnStockAdapter;
+  };
+  // The first round only finds out how much memory it takes.
+  for (std::vector<std::byte> memory;;) {
+    core::Arena arena(memory);
+    RecordingRunner runner(boot, vehicle, application, arena, record, disk);
+    Whole stack(plan, boot.self, {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
+    if (arena.fits()) return runner.run(board, stack, plan);
+    memory.resize(arena.used());
+  }
+}
+
+}  // namespace
+
+void Placement::put_in_environment() const {
+  ::setenv("KESTREL_CAN", interface.c_str(), 1);
+  ::setenv("KESTREL_DIR", absolute(folder).c_str(), 1);
+  ::setenv("KESTREL_NODE", node.c_str(), 1);
+  ::unsetenv("KESTREL_BUS");
+}
+
+std::optional<Placement> Placement::from_environment() {
+  const char* interface = std::getenv("KESTREL_CAN");
+  const char* folder = std::getenv("KESTREL_DIR");
+  const char* node = std::getenv("KESTREL_NODE");
+  if (interface == nullptr || folder == nullptr || node == nullptr || std::getenv("KESTREL_BUS") != nullptr)
+    return std::nullopt;
+  return Placement{interface, folder, node};
+}
+
+void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
+  const std::optional<NodeId> self = vehicle.find_node(placement.node);
+  if (!self || vehicle.nodes[*self].retired)
+    throw InputError(fmt::format("{} has no node {:?}", vehicle.name, placement.node));
+  if (!vehicle.hardware.is_stock()) {
+    throw InputError(fmt::format(
+        "{} is planned for gates, which a SocketCAN adapter lacks; set adapter = \"stock\" in [hardware]", vehicle.name));
+  }
+  if (vehicle.hardware.time_source == vehicle::TimeSource::pulse)
+    throw InputError("a node on SocketCAN has no pulse line; set time_source = \"bus\" in [hardware]");
+  deploy::require_room(vehicle, deploy::kDefaultProtocol);
+  const socketcan::Interface interface = socketcan::find_interface(placement.interface);
+  if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
+  const socketcan::Socket trial(interface);
+  NodeFolder(placement.folder, placement.node).prepare(vehicle);
+}
+
+void run(const Placement& placement, node::Application& application) {
+  os::fill_standard_descriptors();
+  const NodeFolder folder(placement.folder, placement.node);
+  const vehicle::Vehicle vehicle = vehicle::load_vehicle(folder.vehicle_file());
+  const NodeId self = vehicle.find_node(placement.node).value();
+  const deploy::CoreLayout layout(vehicle::without_retired_load(vehicle));
+  const core::Plan& plan = layout.plan();
+  const socketcan::Interface interface = socketcan::find_interface(placement.interface);
+  if (interface.is_virtual()) keep_to_first_processor();
+  ::prctl(PR_SET_TIMERSLACK, 1);
+
+  const os::FileLock lock = folder.lock();
+  LifeRecord record(folder, vehicle, self);
+  const Disk disk = open_disk(placement, vehicle, self, record);
+  // Last, so that no frames pile up in the socket while the disk is read.
+  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, record);
+  std::random_device source;
+  const firmware::Boot boot{.now = socketcan::steady_now(),
+                            .entropy = std::uniform_int_distribution<std::uint64_t>()(source),
+                            .battery_offset = record.battery_offset(),
+                            .store = disk.log.get(),
+                            .life = record.life(),
+                            .self = self};
+  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, application, record, disk.log.get());
+}
+
+}  // namespace kestrel::flatsat

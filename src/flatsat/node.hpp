@@ -1,0 +1,28 @@
+// One node of a vehicle in real time, on a SocketCAN interface.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "node/application.hpp"
+
+namespace kestrel::flatsat {
+
+// Where a node runs. Its program finds this in its environment.
+struct Placement {
+  std::string interface;
+  std::filesystem::path folder;
+  std::string node;
+
+  void put_in_environment() const;
+  static std::optional<Placement> from_environment();
+};
+
+// Throws vehicle::InputError, and leaves nothing behind, unless the node can run there.
+void prepare(const Placement& placement, const vehicle::Vehicle& vehicle);
+
+// After that: one life of the node. It returns once the node has left, or has wound down after SIGTERM or
+// SIGINT, and throws whatever the application does.
+void run(const Placement& placement, node::Application& application);
+
+}  // namespace kestrel::flatsat
