@@ -37,6 +37,7 @@ bool is_urgent(const Vehicle& vehicle, const Stream& stream) {
 }
 
 Draft with_gates(Draft draft, const Faults& faults) {
+  if (draft.vehicle.hardware.is_stock()) return draft;  // it can have neither
   if (!faults.crashes_only() && !std::exchange(draft.vehicle.hardware.guardian, true))
     draft.changes.emplace_back("set guardian = true");
   if (!std::exchange(draft.vehicle.hardware.monitor, true)) draft.changes.emplace_back("set monitor = true");
@@ -46,8 +47,8 @@ Draft with_gates(Draft draft, const Faults& faults) {
 Draft at_full_speed(Draft draft) {
   if (std::exchange(draft.vehicle.bitrate, vehicle::kMaxBitrate) == vehicle::kMaxBitrate) return draft;
   draft.changes.push_back(fmt::format("raise the bitrate to {}", vehicle::kMaxBitrate));
-  if (Nanos& removal = draft.vehicle.bound.removal; removal > vehicle::kDefaultRemoval) {
-    removal = vehicle::kDefaultRemoval;
+  if (Nanos& removal = draft.vehicle.bound.removal; removal > draft.vehicle.longest_removal()) {
+    removal = draft.vehicle.longest_removal();
     draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(removal)));
   }
   return draft;

@@ -17,8 +17,7 @@ static_assert(Refusal{KESTREL_REFUSED_NOT_MEMBER} == Refusal::not_member &&
 CProgram::CProgram(std::function<void()> serve)
     : coroutine_([this, serve = std::move(serve)] { failure_ = report_failure_of(serve); }) {}
 
-CNode::CNode(const kestrel_options& options)
-    : CProgram([this] { api::serve(*this); }), options_(options) {}
+CNode::CNode(const kestrel_options& options) : CProgram([this] { api::serve(*this); }), options_(options) {}
 
 bool CNode::receive(kestrel_event& event, Nanos until) {
   if (events_.empty()) wait_for(until, true);

@@ -6,6 +6,8 @@
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
 #include "deploy/deployment.hpp"
+#include "flatsat/folder.hpp"
+#include "flatsat/histories.hpp"
 #include "junit/gate.hpp"
 #include "provenance/provenance.hpp"
 #include "record/history_parser.hpp"
@@ -25,7 +27,7 @@ class CheckCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {
-        {"DIR", &directory_, "The folder of a run or, with --capture, the vehicle file"},
+        {"DIR", &directory_, "The folder of a run or of `node --can` or, with --capture, the vehicle file"},
         {"--capture", &capture_, "Judge this `candump -L` log of a bench, as far as a listener can"},
         {"--interface", &interfaces_,
          "NAME,...: the capture's one or two that are this vehicle's. Default: all"},
@@ -43,7 +45,8 @@ class CheckCommand final : public Command {
     if (!junit_.empty()) junit::withdraw(junit_);
     validate();
     std::optional<record::Reader> reader;
-    if (!directory_.empty()) reader.emplace(directory_);
+    flatsat_ = flatsat::is_folder(directory_);
+    if (!directory_.empty() && !flatsat_) reader.emplace(directory_);
     const record::RunInfo info = info_of(reader);
     require_harmless("--junit", junit_, info.provenance.inputs);
     require_harmless("--report", report_, info.provenance.inputs);
@@ -54,6 +57,7 @@ class CheckCommand final : public Command {
       return check_heard(info, lines.get());
     if (!report_.empty())
       throw vehicle::InputError("--report is for a capture; use `kestrel report DIR` for a run");
+    if (flatsat_ && !lines) return check_flatsat(info);
     return check_run(info, reader, lines.get());
   }
 
@@ -76,6 +80,10 @@ class CheckCommand final : public Command {
     record::RunInfo info;
     if (reader) {
       info = reader->info();
+    } else if (flatsat_) {
+      info.vehicle = flatsat::vehicle_of(directory_);
+      info.protocol = deploy::kDefaultProtocol;
+      info.provenance.version = provenance::version();
     } else {
       info.vehicle = vehicle::load_vehicle(vehicle_);
       info.protocol = protocol_;
@@ -138,6 +146,19 @@ class CheckCommand final : public Command {
     log.retained_earlier = retained_earlier;
     verify::Verdict verdict = checker.finish(log);
     if (history_.empty()) verdict.dropped = reader->gaps();
+    return tell(info, verdict);
+  }
+
+  [[nodiscard]] int check_flatsat(const record::RunInfo& info) const {
+    const verify::RecoveredLog log = verify::disk_log(directory_);
+    verify::Checker checker(info, log.retained_from);
+    const auto failures = flatsat::replay(directory_, info.vehicle, checker);
+    verify::Verdict verdict = checker.finish(log);
+    verdict.program_failures = failures;
+    return tell(info, verdict);
+  }
+
+  [[nodiscard]] int tell(const record::RunInfo& info, const verify::Verdict& verdict) const {
     const std::string json = verify::summary_json(info, verdict);
     std::cout << (json_ ? json : verify::verdict_text(info, verdict)) << std::flush;
     return conclude(json, verdict.failed(), std::bind_front(junit::suite_of_run, info.vehicle.name));
@@ -164,6 +185,7 @@ class CheckCommand final : public Command {
   std::string protocol_{deploy::kDefaultProtocol};
   junit::Gate gate_;
   bool json_ = false;
+  bool flatsat_ = false;  // the folder is that of nodes on real interfaces
 };
 
 const bool kCheckListed = list<CheckCommand>(

@@ -2,6 +2,8 @@
 #include "cli/cut_short.hpp"
 #include "cli/named.hpp"
 #include "cli/time_window.hpp"
+#include "flatsat/folder.hpp"
+#include "flatsat/histories.hpp"
 #include "record/history_filter.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
@@ -26,6 +28,7 @@ class HistoryCommand final : public Command {
   }
 
   int run() override {
+    if (flatsat::is_folder(directory_)) return print_flatsat();
     if (follows_) return follow();
     const record::Reader reader(directory_);
     const vehicle::Vehicle& vehicle = reader.info().vehicle;
@@ -61,6 +64,16 @@ class HistoryCommand final : public Command {
     follower.finish(filter);
     printer.flush();
     if (reached < query.to) remark_if_cut_short(follower.reader());
+    return kExitOk;
+  }
+
+  [[nodiscard]] int print_flatsat() const {
+    const vehicle::Vehicle vehicle = flatsat::vehicle_of(directory_);
+    const record::HistoryQuery query = chosen_query(vehicle);
+    record::HistoryPrinter printer(vehicle, stdout);
+    record::HistoryFilter filter(vehicle, query, printer);
+    flatsat::replay(directory_, vehicle, filter);
+    printer.flush();
     return kExitOk;
   }
 

@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "disk/agreed_log.hpp"
+#include "flatsat/folder.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "store/disk_marks.hpp"
@@ -39,6 +40,8 @@ class LogCommand final : public Command {
   int run() override {
     if (!vehicle_file_.empty())
       return recover(vehicle::load_vehicle(vehicle_file_), one_lineage(), verify::BlockDigests());
+    if (flatsat::is_folder(directory_))
+      return recover(flatsat::vehicle_of(directory_), {}, verify::BlockDigests());
     // What is printed comes from the disks alone. The record gives the names of the nodes and streams.
     const record::Reader reader = open_record();
     if (!verify::keeps_log(reader.info().protocol)) {
@@ -76,7 +79,8 @@ class LogCommand final : public Command {
   int recover(const vehicle::Vehicle& vehicle, const record::Lineage& lineage,
               verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
-    const auto disks = store::own_disks(directory_, lineage, vehicle_file_.empty());
+    const auto disks =
+        store::own_disks(directory_, lineage, vehicle_file_.empty() && !flatsat::is_folder(directory_));
     disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
     auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);

@@ -20,11 +20,12 @@ class NodeCommand final : public Command {
   std::vector<Argument> arguments() override {
     Argument bus = bus_argument(address_);
     bus.help += ". With --can, the vehicle file";
-    return {bus,
-            {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
-            {"--can", &interface_, "Run one node in real time on this SocketCAN interface"},
-            {"--dir", &dir_, "Over TCP or with --can, the folder for the disks and logs of this machine's nodes"},
-            {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
+    return {
+        bus,
+        {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
+        {"--can", &interface_, "Run one node in real time on this SocketCAN interface"},
+        {"--dir", &dir_, "Over TCP or with --can, the folder for the disks and logs of this machine's nodes"},
+        {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
   }
 
   int run() override {

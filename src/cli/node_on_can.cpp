@@ -48,14 +48,16 @@ int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehi
   const flatsat::NodeFolder folder(placement.folder, placement.node);
   const std::uint32_t life = folder.lives() + 1;
   placement.put_in_environment();
-  os::Child program(placement.node, [&] { return link::become_program(placement.node, words); },
-                    os::Child::Group::own);
+  os::Child program(
+      placement.node, [&] { return link::become_program(placement.node, words); }, os::Child::Group::own);
   const int status = await_program(program, flatsat::StopSignal());
   const bool signalled = WIFSIGNALED(status);
-  if (signalled && is_from_outside(WTERMSIG(status))) std::raise(WTERMSIG(status));  // a crash of the whole node
+  if (signalled && is_from_outside(WTERMSIG(status)))
+    std::raise(WTERMSIG(status));  // a crash of the whole node
   if (status != 0) {
-    const std::string error = signalled ? fmt::format("its program ended with {}", ::strsignal(WTERMSIG(status)))
-                                        : fmt::format("its program exited with status {}", WEXITSTATUS(status));
+    const std::string error = signalled
+                                  ? fmt::format("its program ended with {}", ::strsignal(WTERMSIG(status)))
+                                  : fmt::format("its program exited with status {}", WEXITSTATUS(status));
     fmt::print(stderr, "kestrel: {}: {}\n", placement.node, error);
     if (folder.lives() == life) folder.note_failure(life, signalled ? "signal" : "exit", error);
   }

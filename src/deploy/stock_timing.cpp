@@ -7,7 +7,9 @@ namespace kestrel::deploy {
 namespace {
 
 using namespace std::chrono_literals;
-int K(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
+
+// What timeouts are counted in. However quick its host, a frame may wait behind another in the adapter.
+Nanos timeout_unit(const vehicle::Vehicle& vehicle) { return std::max<Nanos>(round_trip(vehicle), 1ms); }
 
 }  // namespace
 
@@ -15,40 +17,56 @@ Nanos round_trip(const vehicle::Vehicle& vehicle) {
   return vehicle.hardware.reaction + can::worst_bits(8, true) * vehicle.bit_time();
 }
 
-Nanos unit(const vehicle::Vehicle& vehicle) { return std::max<Nanos>(round_trip(vehicle), K("K_FLOOR", 1000) * 1us); }
+double adapter_load(const vehicle::Vehicle& vehicle, NodeId node) {
+  double load = 0;
+  for (const vehicle::Stream& stream : vehicle.streams) {
+    if (stream.sender == node && !stream.retired)
+      load += stream.burst * vehicle.framing.frames_for(stream.bytes) * Seconds(round_trip(vehicle)) /
+              stream.period;
+  }
+  return load;
+}
+
+void seat_idlest_first(const vehicle::Vehicle& vehicle, std::vector<NodeId>& computers) {
+  std::ranges::stable_sort(computers, {}, [&](NodeId node) { return adapter_load(vehicle, node); });
+}
 
 protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle) {
   if (!vehicle.hardware.is_stock()) return {};
-  const std::int64_t pace = unit(vehicle) / (K("K_PACE", 400) * vehicle.bit_time()) + 1;
+  const std::int64_t pace = timeout_unit(vehicle) / (400 * vehicle.bit_time()) + 1;
   return {.stock = true, .pace = static_cast<std::uint8_t>(std::min<std::int64_t>(pace, UINT8_MAX))};
 }
 
 Nanos stock_beat(const vehicle::Vehicle& vehicle) {
-  return std::min(std::max(K("K_BEAT", 6) * round_trip(vehicle), (K("K_BB", 2500) + K("K_NB", 60) * std::ssize(vehicle.nodes)) * vehicle.bit_time()), vehicle.bound.removal / 8);
+  const Nanos spares_adapters = 6 * round_trip(vehicle);
+  const Nanos spares_bus = (2500 + 60 * std::ssize(vehicle.nodes)) * vehicle.bit_time();
+  return std::min(std::max(spares_adapters, spares_bus), vehicle.bound.removal / 8);
 }
 
 void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Timing& t) {
-  const Nanos trip = unit(vehicle);
-  const auto at_least = [&](Nanos& time, int trips) { time = std::max(time, trips * trip); };
-  t.lull = K("K_LULL", 3) * round_trip(vehicle);
-  t.objection = K("K_OBJ", 2) * round_trip(vehicle);
-  at_least(t.confirm, K("K_CONFIRM", 10));
-  at_least(t.hello, K("K_HELLO", 10));
-  at_least(t.calm, K("K_CALM", 20));
-  t.stall = std::max(t.stall, 2 * t.beat + K("K_STALL", 18) * trip);
-  at_least(t.retry, K("K_RETRY", 15));
-  at_least(t.patience, K("K_PATIENCE", 50));
+  const Nanos unit = timeout_unit(vehicle);
+  const auto at_least = [&](Nanos& time, int units) { time = std::max(time, units * unit); };
+  t.lull = 3 * round_trip(vehicle);
+  t.objection = 2 * round_trip(vehicle);
+  at_least(t.confirm, 10);
+  at_least(t.hello, 10);
+  at_least(t.retry, 15);
+  at_least(t.calm, 20);
+  at_least(t.patience, 50);
+  t.stall = std::max(t.stall, 2 * t.beat + 18 * unit);
   t.idle = t.frame + 31 * t.bit + vehicle.hardware.jitter;
   t.hush = (protocol::core::kMostQuietBeats + 2) * t.beat;
-  if (K("K_ANN", 30)) t.announce = std::max(vehicle.hardware.accept_time() * K("K_ANN", 30) / 100 - t.disk_sync, t.disk_sync);
+  t.announce = std::max(vehicle.hardware.accept_time() * 3 / 10 - t.disk_sync, t.disk_sync);
   t.checkpoint_beats = 0;
   t.stragglers = 50ms + t.hello;
-  t.probation = vehicle.hardware.rejoin_time() * K("K_PROB", 40) / 100;
+  t.probation = vehicle.hardware.rejoin_time() * 2 / 5;
 }
 
 void lay_out_stock_slots(const vehicle::Vehicle& vehicle, protocol::core::Plan& plan) {
-  for (int slot = 0; const NodeId node : vehicle::by_rank(vehicle, vehicle.all_nodes() & ~vehicle.retired_nodes())) {
-    for (const int later : {0, plan.quiet_beats / 2}) plan.slots[(slot + later) % plan.quiet_beats] |= only(node);
+  for (int slot = 0;
+       const NodeId node : vehicle::by_rank(vehicle, vehicle.all_nodes() & ~vehicle.retired_nodes())) {
+    for (const int later : {0, plan.quiet_beats / 2})
+      plan.slots[(slot + later) % plan.quiet_beats] |= only(node);
     ++slot;
   }
 }

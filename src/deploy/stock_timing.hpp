@@ -10,12 +10,17 @@ namespace kestrel::deploy {
 // echo.
 Nanos round_trip(const vehicle::Vehicle& vehicle);
 
+// The share of its adapter's time that a node's streams take, on an idle bus.
+double adapter_load(const vehicle::Vehicle& vehicle, NodeId node);
+
 protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle);
 Nanos stock_beat(const vehicle::Vehicle& vehicle);
 // Lengthens the timeouts, which have been laid out for frames that follow each other at once.
 void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Timing& timing);
-// A life-sign may wait in its node behind a slower frame, and so miss the next beat. Each node is therefore called
-// twice in the time for which it may be silent.
+// The first seat tells the time, and sends snapshots and refills, all through its one adapter.
+void seat_idlest_first(const vehicle::Vehicle& vehicle, std::vector<NodeId>& computers);
+// A life-sign may wait in its node behind a slower frame, and so miss the next beat. Each node is therefore
+// called twice in the time for which it may be silent.
 void lay_out_stock_slots(const vehicle::Vehicle& vehicle, protocol::core::Plan& plan);
 
 }  // namespace kestrel::deploy

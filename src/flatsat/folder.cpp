@@ -38,7 +38,9 @@ std::vector<fs::path> vehicle_files(const fs::path& folder) {
 
 Nanos wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-bool is_folder(const fs::path& folder) { return !folder.empty() && !vehicle_files(folder).empty(); }
+bool is_folder(const fs::path& folder) {
+  return !folder.empty() && !exists(folder / record::kRecordFile) && !vehicle_files(folder).empty();
+}
 
 vehicle::Vehicle vehicle_of(const fs::path& folder) {
   const std::vector<fs::path> files = vehicle_files(folder);
@@ -55,8 +57,8 @@ void NodeFolder::prepare(const vehicle::Vehicle& vehicle) const {
     throw InputError(fmt::format("{} holds a simulated run; choose another --dir", root_.string()));
   const vehicle::Vehicle planned = without_programs(vehicle);
   if (is_folder(root_) && vehicle_of(root_) != planned) {
-    throw InputError(fmt::format("{} holds the disks and histories of another vehicle file; choose another --dir",
-                                 root_.string()));
+    throw InputError(fmt::format(
+        "{} holds the disks and histories of another vehicle file; choose another --dir", root_.string()));
   }
   std::error_code error;
   if (fs::create_directories(own_, error); error)
@@ -73,14 +75,16 @@ os::FileLock NodeFolder::lock() const {
   constexpr int kTries = 200;
   os::FileLock held(own_ / "lock");
   for (int tries = 0; !held.try_lock_byte(0); ++tries) {
-    if (tries == kTries) throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
+    if (tries == kTries)
+      throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
     std::this_thread::sleep_for(5ms);
   }
   return held;
 }
 
 void NodeFolder::note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const {
-  if (!exists(failure_file(life))) vehicle::write_text(failure_file(life), fmt::format("{}\n{}", cause, error));
+  if (!exists(failure_file(life)))
+    vehicle::write_text(failure_file(life), fmt::format("{}\n{}", cause, error));
 }
 
 std::uint32_t NodeFolder::lives() const {

@@ -22,7 +22,8 @@ Nanos wall_now();
 struct LifeTimes {
   Nanos started{};
   Nanos alive{};
-  // Vehicle time is the wall clock less this, or 0 if it has never been known. It stands in for a battery clock.
+  // Vehicle time is the wall clock less this, or 0 if it has never been known. It stands in for a battery
+  // clock.
   Nanos vehicle_zero{};
 };
 

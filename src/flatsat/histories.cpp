@@ -93,7 +93,8 @@ class Merger {
  private:
   void note_first_view(const fs::path& history) {
     for_each_whole_line(history, [&](const std::string& line) {
-      const std::optional<Time> at = line.starts_with(R"({"ev":"view")") ? time_in(line, R"("t")") : std::nullopt;
+      const std::optional<Time> at =
+          line.starts_with(R"({"ev":"view")") ? time_in(line, R"("t")") : std::nullopt;
       if (at) zero_ = std::min(zero_, at->value);
       return !at;
     });
@@ -132,7 +133,8 @@ std::vector<record::ProgramFailure> replay(const fs::path& folder, const vehicle
   Merger merger(folder, vehicle);
   merger.add_users_faults();
   for_each_node(vehicle.all_nodes(), [&](NodeId node) { merger.add_node(node); });
-  record::parse_history(merger.lines, (folder / "faults.jsonl, and then the histories").string(), vehicle, observer);
+  record::parse_history(merger.lines, (folder / "faults.jsonl, and then the histories").string(), vehicle,
+                        observer);
   std::ranges::sort(merger.failures, {}, &record::ProgramFailure::at);
   return merger.failures;
 }

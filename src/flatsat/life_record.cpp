@@ -9,7 +9,8 @@ namespace kestrel::flatsat {
 namespace {
 
 os::Fd create(const std::filesystem::path& file) {
-  return os::Fd(os::checked(::open(file.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), file.c_str()));
+  return os::Fd(
+      os::checked(::open(file.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), file.c_str()));
 }
 
 void write_all(const os::Fd& file, std::span<const std::byte> bytes) {

@@ -57,7 +57,8 @@ Nanos LinuxBoard::read_clock() {
   return due_ = now;
 }
 
-// A frame that the kernel has not taken is replaced, since the driver hands over the next only once it has given that up.
+// A frame that the kernel has not taken is replaced, since the driver hands over the next only once it has
+// given that up.
 void LinuxBoard::load(BusId /*bus*/, int /*mailbox*/, const can::Frame& frame) {
   handed_ = frame;
   unwritten_ = true;
@@ -79,9 +80,13 @@ void LinuxBoard::note_trouble(const can::Event& event, Nanos now) {
   using enum record::FaultKind;
   if (event.kind == can::EventKind::send_failed && !event.unacknowledged)
     record_.add(record::Fault{.at = now, .kind = omission, .buses = bus_bit(0)});
-  const bool off = event.state == can::ErrorState::bus_off;
-  if (std::exchange(bus_off_, off) != off)
-    record_.add(record::Fault{.at = now, .kind = off ? bus_off : repair, .buses = bus_bit(0), .ends = bus_off});
+  // Its line waits for its end, which is the next event.
+  if (std::optional<record::Fault> over = std::exchange(off_the_bus_, std::nullopt)) {
+    over->until = now;
+    record_.add(*over);
+  }
+  if (event.state == can::ErrorState::bus_off || event.working == 0)
+    off_the_bus_ = {.at = event.at, .kind = event.working == 0 ? link_down : bus_off, .buses = bus_bit(0)};
 }
 
 }  // namespace kestrel::flatsat

@@ -1,5 +1,5 @@
-// A Linux process as a node's board: a CAN socket for its stock adapter, a folder for its disk, and a signal to
-// switch it off. It also records the faults that it can see for itself.
+// A Linux process as a node's board: a CAN socket for its stock adapter, a folder for its disk, and a signal
+// to switch it off. It also records the faults that it can see for itself.
 #pragma once
 
 #include "disk/disk_log.hpp"
@@ -46,7 +46,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   LifeRecord& record_;
   can::Frame handed_;       // last
   bool unwritten_ = false;  // the kernel has yet to take that
-  bool bus_off_ = false;
+  std::optional<record::Fault> off_the_bus_;
   Nanos last_event_ = kLongAgo;
   Nanos due_ = kNever;  // by when it should next read the clock
 };

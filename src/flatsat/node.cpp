@@ -47,8 +47,8 @@ Disk open_disk(const Placement& placement, const vehicle::Vehicle& vehicle, Node
 }
 
 template <class Stack>
-void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot, LinuxBoard& board,
-         node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
+void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot,
+         LinuxBoard& board, node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
   struct Whole final : core::OnStockAdapter<Stack> {
     using core::OnStockAdapter<Stack>::OnStockAdapter;
   };
@@ -56,7 +56,8 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
   for (std::vector<std::byte> memory;;) {
     core::Arena arena(memory);
     RecordingRunner runner(boot, vehicle, application, arena, record, disk);
-    Whole stack(plan, boot.self, {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
+    Whole stack(plan, boot.self,
+                {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
     if (arena.fits()) return runner.run(board, stack, plan);
     memory.resize(arena.used());
   }
@@ -86,7 +87,8 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
     throw InputError(fmt::format("{} has no node {:?}", vehicle.name, placement.node));
   if (!vehicle.hardware.is_stock()) {
     throw InputError(fmt::format(
-        "{} is planned for gates, which a SocketCAN adapter lacks; set adapter = \"stock\" in [hardware]", vehicle.name));
+        "{} is planned for gates, which a SocketCAN adapter lacks; set adapter = \"stock\" in [hardware]",
+        vehicle.name));
   }
   if (vehicle.hardware.time_source == vehicle::TimeSource::pulse)
     throw InputError("a node on SocketCAN has no pulse line; set time_source = \"bus\" in [hardware]");
@@ -120,7 +122,8 @@ void run(const Placement& placement, node::Application& application) {
                             .store = disk.log.get(),
                             .life = record.life(),
                             .self = self};
-  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, application, record, disk.log.get());
+  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, application, record,
+                                                     disk.log.get());
 }
 
 }  // namespace kestrel::flatsat

@@ -14,8 +14,8 @@ std::invalid_argument no_plant(std::string_view name) {
 }  // namespace
 
 RecordingRunner::RecordingRunner(const firmware::Boot& boot, const vehicle::Vehicle& vehicle,
-                                 node::Application& application, protocol::core::Arena& arena, LifeRecord& record,
-                                 disk::DiskLog* disk)
+                                 node::Application& application, protocol::core::Arena& arena,
+                                 LifeRecord& record, disk::DiskLog* disk)
     : Runner(boot, vehicle, application, arena),
       record_(record),
       disk_(disk),

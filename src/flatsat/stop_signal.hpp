@@ -1,4 +1,5 @@
-// SIGTERM and SIGINT as a descriptor. A program may have threads that do not block them, so this is no signalfd.
+// SIGTERM and SIGINT as a descriptor. A program may have threads that do not block them, so this is no
+// signalfd.
 #pragma once
 
 #include <sys/eventfd.h>
@@ -15,7 +16,8 @@ class StopSignal {
  public:
   StopSignal() : bell_(os::checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
     rung = bell_.get();
-    for (auto& [signal, before] : handlers_) before = std::signal(signal, [](int) { ::eventfd_write(rung, 1); });
+    for (auto& [signal, before] : handlers_)
+      before = std::signal(signal, [](int) { ::eventfd_write(rung, 1); });
   }
   StopSignal(const StopSignal&) = delete;
   StopSignal& operator=(const StopSignal&) = delete;

@@ -4,7 +4,8 @@
 
 namespace kestrel::node {
 
-void throw_misuse(const vehicle::Vehicle& vehicle, NodeId node, Misuse what, StreamId stream, std::size_t size) {
+void throw_misuse(const vehicle::Vehicle& vehicle, NodeId node, Misuse what, StreamId stream,
+                  std::size_t size) {
   const auto& streams = vehicle.streams;
   const std::string& name = vehicle.nodes[node].name;
   switch (what) {

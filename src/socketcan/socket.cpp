@@ -112,7 +112,8 @@ std::optional<can::Event> Socket::read() {
     message.msg_controllen = notes.size();
     if (::recvmsg(fd(), &message, 0) < 0) {
       if (errno == EAGAIN) return std::nullopt;
-      if (errno == ENETDOWN) return can::Event{.at = steady_now(), .kind = can::EventKind::overrun};
+      if (errno == ENETDOWN)
+        return can::Event{.at = steady_now(), .kind = can::EventKind::overrun, .working = 0};
       throw std::system_error(errno, std::generic_category(), name_);
     }
     const auto stamp = note_in<timespec>(message, SCM_TIMESTAMPNS);

@@ -26,8 +26,8 @@ class Socket {
   // For poll().
   [[nodiscard]] int fd() const { return socket_.get(); }
   // Nothing if none is waiting. A frame of this very socket's is `sent`, and any other `received`. `at` is
-  // when the kernel got it. An `overrun` says that frames were lost, as when the interface goes down. Throws
-  // std::system_error if it is gone for good.
+  // when the kernel got it. An `overrun` says that frames were lost, and with no bus `working` that the
+  // interface has been set down. Throws std::system_error if it is gone for good.
   std::optional<can::Event> read();
   // False if the interface cannot take it now. poll() does not say when it can, so try again later.
   [[nodiscard]] bool write(const can::Frame& frame);

@@ -39,6 +39,12 @@ void BusWindow::add_burst(Nanos at, int frames) {
   burst_until_ = at + burst_silence_;
 }
 
+bool BusWindow::drives_off(Nanos at, NodeId sender) {
+  if ((stock_errors_[sender] += 8) < kBusOff) return false;
+  stock_errors_[sender] = 0;
+  return at < outside_bursts_.clear_from;
+}
+
 void BusWindow::add_omission(Nanos at, bool counts) {
   if (counts) all_.add(at, bound_);
   const bool in_burst = burst_left_ > 0;
@@ -59,6 +65,8 @@ void BusWindow::add_attempt(Nanos end, NodeSet senders, bool failed) {
     // Failures past k break the bound by themselves, and must not keep it broken once they have stopped.
     if (end < failures_.clear_from) return;
   }
+  if (!failed)
+    for_each_node(senders, [&](NodeId node) { stock_errors_[node] = std::max(stock_errors_[node] - 1, 0); });
   for_each_node(failed ? senders : senders & counting_, [&](NodeId node) {
     int& count = transmit_errors_[node];
     count = (count + (failed ? 8 : -1)) % kBusOff;

@@ -16,6 +16,9 @@ class BusWindow {
   void set_joining(Nanos now, bool joining);
   // One that does not count still uses up a burst.
   void add_omission(Nanos at, bool counts);
+  // Before that, for a stock adapter, which cannot rest: whether this omission drives its sender bus-off. One
+  // burst of up to 50 frames never counts.
+  bool drives_off(Nanos at, NodeId sender);
   void add_burst(Nanos at, int frames);
   void add_aimed_error(Nanos at);
   void add_attempt(Nanos end, NodeSet senders, bool failed);
@@ -33,7 +36,7 @@ class BusWindow {
 
   KESTREL_SAVED_EXCEPT((bound_, longest_attempt_, burst_silence_), joined_since_, all_, outside_bursts_,
                        burst_left_, burst_total_, burst_until_, last_in_burst_, last_aimed_, aimed_until_,
-                       failures_, transmit_errors_, counting_, faulty_);
+                       failures_, transmit_errors_, counting_, faulty_, stock_errors_);
 
  private:
   // The last k+1 omissions, which are all that can matter.
@@ -63,6 +66,7 @@ class BusWindow {
   std::array<int, kMaxNodes> transmit_errors_{};
   NodeSet counting_ = 0;
   NodeSet faulty_ = 0;
+  std::array<int, kMaxNodes> stock_errors_{};  // the same counter, with the failures past k too
 };
 
 }  // namespace kestrel::verify

@@ -188,6 +188,8 @@ void FaultsInForce::find_correct(Nanos now, Health& health) {
   health.hindered = running & (health.failed | health.misled);
   health.connected = kept & ~health.paused & ~health.babbling;
   health.correct = health.connected & ~health.misled;
+  // With stock adapters, an error cuts off the nodes that it misleads.
+  if (cables_ != kBothBuses) health.connected = health.correct;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (std::ranges::any_of(cuts[bus], [&](NodeSet segment) { return (health.correct & ~segment) == 0; }))
       health.joining |= bus_bit(bus);

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMostStretches = 512;
+constexpr int kBusOffBits = 128 * 11;  // the least that a controller stays so
 
 void append_merging(std::vector<Stretch>& stretches, const Stretch& next, Nanos gap) {
   if (!stretches.empty() && next.from - stretches.back().to <= gap) {
@@ -40,6 +41,14 @@ void Situation::on_fault(const record::Fault& fault) {
   faults_.add(fault);
   faulted_ = true;
   const bool counts = fault.node == kNoNode || !contains(outcasts(), fault.node);
+  if (fault.kind == FaultKind::omission && fault.node != kNoNode && vehicle_->hardware.is_stock() &&
+      buses_[0].drives_off(fault.at, fault.node)) {
+    faults_.add({.at = fault.at,
+                 .until = fault.at + kBusOffBits * vehicle_->bit_time(),
+                 .kind = FaultKind::bus_off,
+                 .node = fault.node,
+                 .buses = fault.buses});
+  }
   if (fault.kind == FaultKind::power_cycle) joined_ = 0;
   const bool life_changes = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
   if (life_changes && fault.node != kNoNode) joined_ &= ~only(fault.node);

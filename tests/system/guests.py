@@ -1,7 +1,7 @@
 """Boots Debian's kernel under QEMU, to try real CAN drivers without touching this machine's.
 
-The guest runs in virtual time, by its count of instructions. All its files are in memory, since to wait for a real
-disk would let that time run on. So nothing in it depends on this machine's speed or load.
+The guest runs in virtual time, by its count of instructions. All its files are in memory, since to wait
+for a real disk would let that time run on. So nothing in it depends on this machine's speed or load.
 """
 
 import os
@@ -51,8 +51,11 @@ class Guest:
 
     def add_python(self, path):
         """With all that `import kestrel` needs, when PYTHONPATH is `path`."""
-        listing = "import kestrel, sys\nfor one in sys.modules.values():\n for key in '__file__', '__cached__':\n  print(getattr(one, key, ''))"
-        files = subprocess.check_output(["/usr/bin/python3", "-c", listing], env={"PYTHONPATH": path}, text=True)
+        listing = "import kestrel, sys\nfor one in sys.modules.values():\n"
+        listing += " for key in '__file__', '__cached__': print(getattr(one, key, ''))"
+        files = subprocess.check_output(
+            ["/usr/bin/python3", "-c", listing], env={"PYTHONPATH": path}, text=True
+        )
         self.add_program("/usr/bin/python3")
         for file in filter(os.path.isfile, files.splitlines()):
             (self.add_program if file.endswith(".so") else self.add)(file)
@@ -66,8 +69,8 @@ class Guest:
         shutil.rmtree(self.root)
         with open(self.folder / "out.tar", "wb") as drive:
             drive.truncate(256 << 20)
-        command = f"""qemu-system-x86_64 -nodefaults -accel tcg -icount shift=0,sleep=off -rtc clock=vm -cpu Nehalem
-            -m 768 -nic none -display none -no-reboot -serial file:console.log -initrd initrd
+        command = f"""qemu-system-x86_64 -nodefaults -accel tcg -icount shift=0,sleep=off -rtc clock=vm
+            -cpu Nehalem -m 768 -nic none -display none -no-reboot -serial file:console.log -initrd initrd
             -drive file=out.tar,format=raw,if=virtio,cache=unsafe
             -object can-bus,id=cable {"-device kvaser_pci,canbus=cable " * cards}""".split()
         command += ["-kernel", next(KERNEL.glob("boot/vmlinuz-*"))]

@@ -32,7 +32,9 @@ def boot(root, binary, folder):
     for name in "cards.toml", "adder.py":
         guest.add(GUEST / name, f"/in/{name}")
     guest.add_program(compile_c(binary, GUEST / "counter.c", folder / "counter"), "/in/counter")
-    flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", binary.parent / "kestrel.pc"], text=True)
+    flags = subprocess.check_output(
+        ["pkg-config", "--cflags", "--libs", binary.parent / "kestrel.pc"], text=True
+    )
     command = ["c++", "-std=c++20", f"-I{root}/src", GUEST / "doubler.cpp", "-o", folder / "doubler"]
     subprocess.run([*command, *flags.split()], check=True)
     guest.add_program(folder / "doubler", "/in/doubler")
@@ -50,7 +52,9 @@ def check_one_order_and_no_loss(kestrel, folder, history):
             assert held.setdefault(line["pos"], content) == content
     logged = [json.loads(line) for line in kestrel("log", folder).stdout.splitlines()]
     logged = {line["pos"]: (line["stream"], line["data"]) for line in logged if "data" in line}
-    sent = {(line["stream"], line["life"], line["n"]): line["data"] for line in history if line["ev"] == "submit"}
+    sent = {
+        (line["stream"], line["life"], line["n"]): line["data"] for line in history if line["ev"] == "submit"
+    }
     accepts = [line for line in history if line["ev"] == "accept"]
     for line in accepts:
         assert logged[line["pos"]] == (line["stream"], sent[line["stream"], line["life"], line["n"]])
@@ -109,5 +113,7 @@ def test_five_nodes_keep_one_order_and_every_accepted_message(root, binary, kest
     ],
 )
 def test_a_mistake_is_refused_before_anything_starts(root, kestrel, tmp_path, vehicle, node, cause):
-    result = kestrel("node", "--can", "no-such-can", root / vehicle, node, "--dir", tmp_path / "out", status=2)
+    result = kestrel(
+        "node", "--can", "no-such-can", root / vehicle, node, "--dir", tmp_path / "out", status=2
+    )
     assert cause in result.stderr and not (tmp_path / "out").exists()

@@ -1,8 +1,8 @@
 // For stock adapters: for how long the bus has been busy without a break.
 //
-// A slow frame in an adapter holds up its node's vouches and life-signs for as long as it loses arbitration. So
-// once the bus has been busy for half a beat, no node hands over another slow frame until it has fallen idle,
-// which shows that every adapter is empty.
+// A slow frame in an adapter holds up its node's vouches and life-signs for as long as it loses arbitration.
+// So once the bus has been busy for half a beat, no node hands over another slow frame until it has fallen
+// idle, which shows that every adapter is empty.
 #pragma once
 
 #include "protocol/core/plan.hpp"
@@ -24,7 +24,9 @@ class Congestion {
     last_ = event.at;
   }
   // Slow frames wait until then.
-  [[nodiscard]] Nanos holds_until() const { return last_ > began_ + plan_.timing.beat / 2 ? idle_at() : kLongAgo; }
+  [[nodiscard]] Nanos holds_until() const {
+    return last_ > began_ + plan_.timing.beat / 2 ? idle_at() : kLongAgo;
+  }
   [[nodiscard]] bool is_jam() const { return last_ > began_ + longest(plan_); }
 
  private:

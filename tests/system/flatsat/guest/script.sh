@@ -25,7 +25,7 @@ await_view() {
   for node; do
     tries=0
     until tail -n 1 "/tmp/$node.log" | grep -q "members are $(echo "$@" | sed 's/ /, /g')$"; do
-      [ $((tries += 1)) -lt 300 ] || { echo "$case: $node never saw the view $*" && tail /tmp/*.log && exit 1; }
+      [ $((tries += 1)) -lt 60 ] || { echo "$case: $node never saw the view $*" && tail /tmp/*.log && exit 1; }
       sleep 0.1
     done
   done
