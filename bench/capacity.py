@@ -7,6 +7,7 @@ is carried if, for every seed, the run breaks no promise, refuses nothing and me
 
 import argparse
 import json
+import math
 import subprocess
 import tempfile
 import tomllib
@@ -98,6 +99,7 @@ def capacity(
     kestrel: Path, protocol: str, vehicle: Table, scenario: Table, seeds: int, too_much: float = 2.0
 ) -> Capacity:
     best = Capacity(protocol, 0, 0, 0)
+    too_much *= math.sqrt(vehicle.get("data_bitrate", vehicle["bitrate"]) / vehicle["bitrate"])
     for _ in range(HALVINGS):
         factor = (best.factor + too_much) / 2
         trial = scaled(vehicle, factor)

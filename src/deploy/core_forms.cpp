@@ -54,7 +54,12 @@ void CoreLayout::choose_forms(const Vehicle& vehicle) {
     StreamPlan& s = streams_[id];
     const Stream& stream = vehicle.streams[id];
     const int at_once = std::clamp(stream.burst * s.parts, 2, kCounts / 4);
-    const StreamPlan form = with_short_form(s, s.fd() ? kFdTails : s.part_size < 8 ? 256 : plan_.is_stock() ? 1 : 8, at_once);
+    const StreamPlan form = with_short_form(s,
+                                            s.fd()             ? kFdTails
+                                            : s.part_size < 8  ? 256
+                                            : plan_.is_stock() ? 1
+                                                               : 8,
+                                            at_once);
     const int cost = ids_of(form) + (s.urgent ? -1 : 1);
     const bool worth_it = s.urgent || frame_gap(vehicle, stream) <= rarest * plan_.timing.bit;
     // A short frame's claim may be as old as the stream's jitter, and has to tell late from on time.
