@@ -1,5 +1,6 @@
 """CAN FD frames arrive whole at every kind of node, in the record, and in other tools."""
 
+import json
 import re
 
 import can
@@ -122,3 +123,36 @@ def test_a_campaign_draws_the_rates(kestrel, tmp_path):
     printed = kestrel("campaign", *options, "--out", tmp_path / "out").stdout
     summary = summary_of(tmp_path / "out")
     assert "random vehicles with CAN FD" in printed and summary["runs"] == 8
+
+
+@pytest.fixture
+def vehicle_at(root, tmp_path):
+    def write(name, megabits):
+        text = re.sub(r"(?m)^data_bitrate.*", "", (root / f"vehicles/{name}.toml").read_text())
+        (tmp_path / "fd.toml").write_text(f"data_bitrate = {megabits}_000_000\n{text}")
+        return tmp_path / "fd.toml"
+
+    return write
+
+
+@pytest.mark.parametrize(
+    "name, megabits, most_us", [("kestrel-9", 2, 850), ("kestrel-9", 4, 600), ("lander", 4, 1000)]
+)
+def test_attitude_is_quicker(simulate, vehicle_at, name, megabits, most_us):
+    assert simulate(vehicle_at(name, megabits), "--duration", 1)["max_latency_us"]["attitude"] <= most_us
+
+
+@pytest.mark.parametrize("name", ["kestrel-9", "lander"])
+def test_every_class_is_proved_at_four_megabits(kestrel, vehicle_at, name):
+    printed = kestrel("analyze", vehicle_at(name, 4), "--faults", "crashes", "--json").stdout
+    assert json.loads(printed)["schedulable"]
+
+
+def test_a_second_of_log_is_refilled_in_half_a_second(kestrel, vehicle_at, tmp_path):
+    scenario = tmp_path / "swap.toml"
+    scenario.write_text(
+        'duration_s = 2\nfault = [{kind = "crash", node = "fc-b", at_ms = 990, restart_after_ms = 10, disk = "empty"}]'
+    )
+    options = "--in-process", "--trace", "--out", tmp_path / "run"
+    trace = kestrel("run", vehicle_at("kestrel-9", 4), scenario, *options).stdout
+    assert 1.1e6 < float(re.findall(r"(?m)^ *([\d.]+) .* refill  ", trace)[-1]) < 1.5e6
