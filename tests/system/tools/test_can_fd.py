@@ -151,7 +151,8 @@ def test_every_class_is_proved_at_four_megabits(kestrel, vehicle_at, name):
 def test_a_second_of_log_is_refilled_in_half_a_second(kestrel, vehicle_at, tmp_path):
     scenario = tmp_path / "swap.toml"
     scenario.write_text(
-        'duration_s = 2\nfault = [{kind = "crash", node = "fc-b", at_ms = 990, restart_after_ms = 10, disk = "empty"}]'
+        "duration_s = 2\n"
+        'fault = [{kind = "crash", node = "fc-b", at_ms = 990, restart_after_ms = 10, disk = "empty"}]'
     )
     options = "--in-process", "--trace", "--out", tmp_path / "run"
     trace = kestrel("run", vehicle_at("kestrel-9", 4), scenario, *options).stdout
