@@ -24,6 +24,7 @@ class NodeCommand final : public Command {
         bus,
         {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
         {"--can", &interface_, "Run one node in real time on this SocketCAN interface"},
+        {"--segment", &segments_, "SEGMENT=INTERFACE,...: with --can, the segments of a gateway"},
         {"--dir", &dir_, "Over TCP or with --can, the folder for the disks and logs of this machine's nodes"},
         {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
   }
@@ -33,8 +34,9 @@ class NodeCommand final : public Command {
     if (interface_) {
       if (names_.size() != 1 || dir_.empty())
         throw vehicle::InputError("use: kestrel node --can INTERFACE VEHICLE NODE --dir DIR");
-      return run_on_can({*interface_, dir_, names_[0]}, vehicle::load_vehicle(address_));
+      return run_on_can({*interface_, dir_, names_[0], segments_}, vehicle::load_vehicle(address_));
     }
+    if (!segments_.empty()) throw vehicle::InputError("--segment needs --can");
     const bool remote = address_.starts_with(link::kTcpScheme);
     if (!remote && !dir_.empty())
       throw vehicle::InputError("--dir is for TCP: here the disks are in the run's folder");
@@ -107,6 +109,7 @@ class NodeCommand final : public Command {
   std::string address_;
   std::optional<std::string> interface_;
   std::vector<std::string> names_;
+  std::vector<std::string> segments_;
   std::filesystem::path dir_;
   int wait_s_ = 30;
 };

@@ -66,6 +66,11 @@ void LifeRecord::add(record::Fault fault) {
   write(fault);
 }
 
+void LifeRecord::add_segment_frame(record::SegmentLine line) {
+  line.since = line.at += wall_offset_;
+  write(line);
+}
+
 void LifeRecord::add(Nanos at, record::Position position, record::HistoryEntry entry, ByteSpan data) {
   record::set_payload(entry, data);
   if (entry.size == record::kLong) format_.bodies.add(data);

@@ -20,6 +20,7 @@ class LifeRecord {
   // fill in the node and its life, and throw std::system_error.
   void add(record::Event event, ByteSpan data = {});
   void add(record::Fault fault);
+  void add_segment_frame(record::SegmentLine line);
   void add(Nanos at, record::Position position, record::HistoryEntry entry, ByteSpan data);
 
   void note_alive(Nanos at) { times_->alive = at + wall_offset_; }

@@ -1,7 +1,5 @@
 #include "flatsat/linux_board.hpp"
 
-#include <poll.h>
-
 namespace kestrel::flatsat {
 namespace {
 
@@ -9,6 +7,18 @@ namespace {
 constexpr Nanos kLookEvery = std::chrono::microseconds(500);
 
 }  // namespace
+
+LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
+                       const Disk& disk, SegmentSockets& segments, LifeRecord& record)
+    : socket_(interface),
+      jitter_(hardware.jitter),
+      pause_(pause),
+      disk_(disk),
+      segments_(segments),
+      record_(record),
+      files_{{socket_.fd(), POLLIN, 0}, {stop_.fd(), POLLIN, 0}} {
+  for (const int descriptor : segments.descriptors()) files_.push_back({descriptor, POLLIN, 0});
+}
 
 firmware::Input LinuxBoard::wait(Nanos until) {
   using Kind = firmware::Input::Kind;
@@ -33,20 +43,27 @@ firmware::Input LinuxBoard::wait(Nanos until) {
       return {now, {}, ok ? Kind::synced : Kind::sync_failed};
     }
     if (now >= until) return {now};
-    stops = sleep(now, until);
+    // Segments come last, so that a babbling device holds nothing else up, not even the signal to stop.
+    if (std::exchange(heard_segment_, false) && stop_.take()) {
+      stops = true;
+    } else if (const std::optional<can::Event> heard = segments_.serve(now)) {
+      heard_segment_ = true;
+      return {now, *heard, Kind::segment};
+    } else {
+      stops = sleep(now, until);
+    }
   }
 }
 
 // It wakes well within the shortest pause, or it could not tell when one began.
 bool LinuxBoard::sleep(Nanos now, Nanos until) {
   write();
-  const bool looks = unwritten_ || (disk_.log && disk_.log->syncing());
+  const bool looks = unwritten_ || segments_.must_retry() || (disk_.log && disk_.log->syncing());
   due_ = std::min(until, now + (looks ? kLookEvery : pause_ / 2));
   const auto seconds = std::chrono::floor<std::chrono::seconds>(due_ - now);
   const timespec timeout{seconds.count(), (due_ - now - seconds).count()};
-  std::array files{pollfd{socket_.fd(), POLLIN, 0}, pollfd{stop_.fd(), POLLIN, 0}};
-  ::ppoll(files.data(), files.size(), &timeout, nullptr);
-  return files[1].revents != 0 && stop_.take();
+  ::ppoll(files_.data(), files_.size(), &timeout, nullptr);
+  return files_[1].revents != 0 && stop_.take();
 }
 
 Nanos LinuxBoard::read_clock() {

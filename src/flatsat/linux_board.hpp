@@ -2,9 +2,12 @@
 // to switch it off. It also records the faults that it can see for itself.
 #pragma once
 
+#include <poll.h>
+
 #include "disk/disk_log.hpp"
 #include "firmware/board.hpp"
 #include "flatsat/life_record.hpp"
+#include "flatsat/segment_sockets.hpp"
 #include "flatsat/stop_signal.hpp"
 #include "socketcan/socket.hpp"
 
@@ -19,8 +22,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
  public:
   // To be kept from running for `pause` or more counts as one.
   LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-             const Disk& disk, LifeRecord& record)
-      : socket_(interface), jitter_(hardware.jitter), pause_(pause), disk_(disk), record_(record) {}
+             const Disk& disk, SegmentSockets& segments, LifeRecord& record);
 
   [[nodiscard]] can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos until) override;
@@ -43,9 +45,12 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   Nanos jitter_;
   Nanos pause_;
   const Disk& disk_;
+  SegmentSockets& segments_;
   LifeRecord& record_;
-  can::Frame handed_;       // last
-  bool unwritten_ = false;  // the kernel has yet to take that
+  std::vector<pollfd> files_;
+  can::Frame handed_;           // last
+  bool unwritten_ = false;      // the kernel has yet to take that
+  bool heard_segment_ = false;  // since it last looked for a signal
   std::optional<record::Fault> off_the_bus_;
   Nanos last_event_ = kLongAgo;
   Nanos due_ = kNever;  // by when it should next read the clock

@@ -5,11 +5,13 @@
 #include <sys/prctl.h>
 
 #include <random>
+#include <sstream>
 
 #include "deploy/core_layout.hpp"
 #include "deploy/deployment.hpp"
 #include "flatsat/linux_board.hpp"
 #include "flatsat/recording_runner.hpp"
+#include "node/gateways.hpp"
 #include "node/log_options.hpp"
 #include "os/inheritance.hpp"
 #include "protocol/core/computer.hpp"
@@ -46,6 +48,23 @@ Disk open_disk(const Placement& placement, const vehicle::Vehicle& vehicle, Node
   return {medium, std::make_unique<disk::DiskLog>(medium, options)};
 }
 
+void require_segments(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self) {
+  const socketcan::SegmentInterfaces interfaces =
+      socketcan::find_segment_interfaces(vehicle, placement.segments);
+  for (SegmentId id = 0; const vehicle::Segment& segment : vehicle.segments) {
+    const auto given = interfaces.find(id++);
+    const bool serves = segment.station_of(self).has_value();
+    if (serves && given == interfaces.end())
+      throw InputError(fmt::format("{0} is a gateway of {1}, so give --segment {1}=INTERFACE", placement.node,
+                                   segment.name));
+    if (given == interfaces.end()) continue;
+    if (!serves) throw InputError(fmt::format("{} is no gateway of {}", placement.node, segment.name));
+    if (given->second.name == placement.interface)
+      throw InputError("a segment needs an interface of its own");
+    if (const auto flaw = unfitness(given->second, segment.bitrate)) throw InputError(*flaw);
+  }
+}
+
 template <class Stack>
 void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot,
          LinuxBoard& board, node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
@@ -69,6 +88,7 @@ void Placement::put_in_environment() const {
   ::setenv("KESTREL_CAN", interface.c_str(), 1);
   ::setenv("KESTREL_DIR", absolute(folder).c_str(), 1);
   ::setenv("KESTREL_NODE", node.c_str(), 1);
+  ::setenv("KESTREL_SEGMENTS", fmt::to_string(fmt::join(segments, " ")).c_str(), 1);
   ::unsetenv("KESTREL_BUS");
 }
 
@@ -78,7 +98,11 @@ std::optional<Placement> Placement::from_environment() {
   const char* node = std::getenv("KESTREL_NODE");
   if (interface == nullptr || folder == nullptr || node == nullptr || std::getenv("KESTREL_BUS") != nullptr)
     return std::nullopt;
-  return Placement{interface, folder, node};
+  Placement placement{interface, folder, node};
+  const char* segments = std::getenv("KESTREL_SEGMENTS");
+  std::istringstream words(segments != nullptr ? segments : "");
+  for (std::string word; words >> word;) placement.segments.push_back(word);
+  return placement;
 }
 
 void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
@@ -96,6 +120,7 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
   const socketcan::Interface interface = socketcan::find_interface(placement.interface);
   if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
   const socketcan::Socket trial(interface);
+  require_segments(placement, vehicle, *self);
   NodeFolder(placement.folder, placement.node).prepare(vehicle);
 }
 
@@ -114,7 +139,10 @@ void run(const Placement& placement, node::Application& application) {
   LifeRecord record(folder, vehicle, self);
   const Disk disk = open_disk(placement, vehicle, self, record);
   // Last, so that no frames pile up in the socket while the disk is read.
-  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, record);
+  SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
+                          record);
+  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record);
+  const node::Gateways gateways(vehicle, self, segments, application);
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
                             .entropy = std::uniform_int_distribution<std::uint64_t>()(source),
@@ -122,7 +150,7 @@ void run(const Placement& placement, node::Application& application) {
                             .store = disk.log.get(),
                             .life = record.life(),
                             .self = self};
-  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, application, record,
+  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
                                                      disk.log.get());
 }
 

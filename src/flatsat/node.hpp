@@ -13,6 +13,7 @@ struct Placement {
   std::string interface;
   std::filesystem::path folder;
   std::string node;
+  std::vector<std::string> segments{};  // of a gateway, each as SEGMENT=INTERFACE
 
   void put_in_environment() const;
   static std::optional<Placement> from_environment();

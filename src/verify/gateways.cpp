@@ -140,7 +140,14 @@ void Gateways::on_segment(const record::SegmentLine& line) {
     return line.kind == Kind::frame && !mapping.command &&
            context_->vehicle.streams[mapping.stream].is_carried_by(line.frame);
   });
-  if (reading != segment.mappings.end() && line.senders != 0) ++figures_of(reading->stream).offered;
+  // A real gateway records the frames that it hears itself, and knows nothing of their senders.
+  const auto heard_alone = [&](const Post& post) {
+    return post.segment == line.segment && post.active_since != kNever &&
+           line.receivers == only(post.station);
+  };
+  const bool counts =
+      line.senders != 0 || (line.since == line.at && std::ranges::any_of(posts_, heard_alone));
+  if (reading != segment.mappings.end() && counts) ++figures_of(reading->stream).offered;
   for (Post& post : posts_) {
     if (post.segment != line.segment) continue;
     note_idle(post, start);

@@ -240,3 +240,11 @@ def test_exports_have_a_segments_frames_and_its_streams_once(kestrel, fly, tmp_p
     messages = kestrel("export", tmp_path / "run", "--delivered").stdout
     assert messages.count(" 181#") == len(delivered(history, "wheel.speed"))
     assert "pumps" in kestrel("export", tmp_path / "run", "--segment", "pumps", status=2).stderr
+
+
+def test_a_check_from_a_checkpoint_gives_the_same_verdict(kestrel, simulate, tmp_path):
+    handovers = scenario(tmp_path, CRASH + ", every_ms = 700", *MIXED[1:], duration_s=20)
+    summary = simulate(PAIR, handovers, "--keep", 2)
+    assert json.loads(kestrel("history", tmp_path / "run").stdout.splitlines()[0])["t"] > 10**7
+    checked = json.loads(kestrel("check", tmp_path / "run", "--json").stdout)
+    assert (checked["crossings"], checked["promises"]) == (summary["crossings"], summary["promises"])

@@ -1,4 +1,4 @@
-#include "gateway/socketcand.hpp"
+#include "bridge/socketcand.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -8,7 +8,7 @@
 #include "vehicle/random.hpp"
 #include "wire/notation.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 using namespace std::chrono_literals;
@@ -103,4 +103,4 @@ TEST(Socketcand, FuzzedStreamsGiveValidFramesHoweverTheyAreCutUp) {
 }
 
 }  // namespace
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -1,4 +1,4 @@
-#include "gateway/socketcand.hpp"
+#include "bridge/socketcand.hpp"
 
 #include <fmt/format.h>
 #include <linux/can.h>
@@ -9,7 +9,7 @@
 #include "trace/sighting.hpp"
 #include "wire/notation.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 using Words = std::span<const std::string_view>;
@@ -130,4 +130,4 @@ std::string error_message(std::uint32_t error_class, Nanos at) {
   return fmt::format(" < error {:03X} {} >", error_class, trace::format_timestamp(at));
 }
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -1,4 +1,4 @@
-#include "gateway/gateway.hpp"
+#include "bridge/server.hpp"
 
 #include <fmt/format.h>
 #include <linux/can/error.h>
@@ -7,13 +7,13 @@
 #include <algorithm>
 #include <list>
 
-#include "gateway/connection.hpp"
-#include "gateway/foreign_node.hpp"
+#include "bridge/connection.hpp"
+#include "bridge/foreign_node.hpp"
 #include "link/address.hpp"
 #include "trace/sighting.hpp"
 #include "wire/notation.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 // Further connections wait in the kernel's queue.
@@ -38,9 +38,9 @@ void tell_user(fmt::format_string<Values...> format, Values&&... values) {
   fmt::print(stderr, "kestrel: socketcand: {}\n", fmt::format(format, std::forward<Values>(values)...));
 }
 
-class Gateway {
+class Server {
  public:
-  Gateway(const sim::Job& job, const Options& options)
+  Server(const sim::Job& job, const Options& options)
       : options_(options),
         vehicle_(job.vehicle),
         deployment_(deploy::deploy(job.vehicle, job.protocol)),
@@ -48,8 +48,8 @@ class Gateway {
         listener_(link::listen_tcp(fmt::format("127.0.0.1:{}", options.port))) {
     tell_user("listening on {}", link::bound_address(listener_));
   }
-  Gateway(const Gateway&) = delete;
-  Gateway& operator=(const Gateway&) = delete;
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
 
   void visit(sim::Simulation& simulation) {
     simulation_ = &simulation;
@@ -210,11 +210,11 @@ class Gateway {
 }  // namespace
 
 sim::Attendant serve(const sim::Job& job, const Options& options) {
-  const auto gateway = std::make_shared<Gateway>(job, options);
-  return {.visit = std::bind_front(&Gateway::visit, gateway),
-          .tap = std::bind_front(&Gateway::show, gateway),
-          .finish = std::bind_front(&Gateway::finish, gateway),
-          .segment_tap = std::bind_front(&Gateway::show_segment, gateway)};
+  const auto server = std::make_shared<Server>(job, options);
+  return {.visit = std::bind_front(&Server::visit, server),
+          .tap = std::bind_front(&Server::show, server),
+          .finish = std::bind_front(&Server::finish, server),
+          .segment_tap = std::bind_front(&Server::show_segment, server)};
 }
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -1,6 +1,6 @@
-#include "gateway/send_queue.hpp"
+#include "bridge/send_queue.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 constexpr std::size_t kMostOfOneClient = 4096;
@@ -39,4 +39,4 @@ bool SendQueue::has_room(ClientId client) const {
   return size_ < kMostOfAll && (own == by_client_.end() || own->second.size() < kMostOfOneClient);
 }
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -6,7 +6,7 @@
 
 #include "sim/simulation.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 
 struct Options {
   std::uint16_t port = 0;  // 0 takes any free one
@@ -17,4 +17,4 @@ struct Options {
 // Starts to listen, and says where on standard error. Throws vehicle::InputError if the port is taken.
 sim::Attendant serve(const sim::Job& job, const Options& options);
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -10,7 +10,7 @@
 #include "can/any_frame.hpp"
 #include "can/units.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 
 struct Open {
   std::optional<BusId> bus;
@@ -47,4 +47,4 @@ class RequestParser {
 std::string frame_message(can::FrameView frame, Nanos at);
 std::string error_message(std::uint32_t error_class, Nanos at);
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -11,7 +11,7 @@
 #include "can/any_frame.hpp"
 #include "can/units.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 
 using ClientId = std::uint64_t;
 
@@ -38,4 +38,4 @@ class SendQueue {
   std::size_t size_ = 0;
 };
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -1,4 +1,4 @@
-#include "gateway/connection.hpp"
+#include "bridge/connection.hpp"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -6,7 +6,7 @@
 
 #include <array>
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 // About a minute of a full bus.
@@ -81,4 +81,4 @@ void Connection::write_some() {
   written_ = 0;
 }
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -1,4 +1,4 @@
-#include "gateway/foreign_node.hpp"
+#include "bridge/foreign_node.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "vehicle/vehicle_file.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 using namespace std::chrono_literals;
@@ -76,4 +76,4 @@ TEST(ForeignNode, DoesNotCallAFullBusBroken) {
 }
 
 }  // namespace
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -6,12 +6,12 @@
 #include <optional>
 #include <string_view>
 
+#include "bridge/send_queue.hpp"
 #include "deploy/deployment.hpp"
-#include "gateway/send_queue.hpp"
 #include "record/events.hpp"
 #include "wire/wire.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 
 // Identifiers from here on lose to every frame of the default protocol.
 inline constexpr std::uint32_t kFirstBackgroundId = 0x7E0;
@@ -69,4 +69,4 @@ class ForeignNode {
   std::array<Lane, kBusCount> lanes_;
 };
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

@@ -3,10 +3,10 @@
 
 #include <string>
 
-#include "gateway/socketcand.hpp"
+#include "bridge/socketcand.hpp"
 #include "link/channel.hpp"
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 
 class Connection {
  public:
@@ -41,4 +41,4 @@ class Connection {
   bool sending_ = false;  // no read has come back empty since its last bytes
 };
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge

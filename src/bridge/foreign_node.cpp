@@ -1,9 +1,9 @@
-#include "gateway/foreign_node.hpp"
+#include "bridge/foreign_node.hpp"
 
 #include <span>
 #include <utility>
 
-namespace kestrel::gateway {
+namespace kestrel::bridge {
 namespace {
 
 // One frame in so many bit times.
@@ -115,4 +115,4 @@ std::size_t ForeignNode::unsent() const {
   return count;
 }
 
-}  // namespace kestrel::gateway
+}  // namespace kestrel::bridge
