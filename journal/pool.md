@@ -30,7 +30,7 @@ so it can forget what it has confirmed.
 - **Three streams for the whole pool, and a consumer for each job.** A stream of three replicas needs three servers to be created, and a consumer only two.
   With a stream for each job, a campaign that had lost a server could not have gone on to shrink its failures. With one consumer for all, a machine could not
   pass over a job that it cannot run.
-- **A task is one batch of the ledger**, where the study proposed 5 to 30 s. That is one seed, about 0.1 s, up to 40,000 seeds. Nothing need be known of a seed's cost,
+- **A task is one batch of the ledger**, where the study proposed 5 to 30 s. That is one seed, about 0.1 s, in a campaign of under 10,000, and four from 20,000. Nothing need be known of a seed's cost,
   and the last tasks end together. To pay for that, a runner process stays for the whole job, and each core's next task is fetched ahead while tasks take under a second.
 - **A machine must not be able to change a result.** A missing Python library looked like a failure of the user's program in every seed, so a worker first starts
   the programs and compares with the submitter. A full disk would look like a fault of the vehicle's disks, so work stops at 256 MiB. A machine that is shut down
@@ -70,7 +70,7 @@ while it changed servers. It asked any replica for them, the failed one included
 The shorter lease stayed, since one that ends too soon only runs a task twice. The [manual](../docs/pool.md#figures) has the present figures.
 
 The three servers together took about 7 ms of processor time for each task, and the workers 2 ms, against 130 ms for the seed. Tasks of several seeds would save most of that, but
-lengthen the end of a short campaign. Past 40,000 seeds the batches grow anyway.
+lengthen the end of a short campaign. Eight machines later showed that they are worth it in longer ones.
 
 ## Fleets
 
@@ -125,12 +125,45 @@ again, `status` and `cancel` tried only once, and a worker ran a task twice if i
 
 ## Questions that only real machines can answer
 
-`bench/pool_machines.sh` has the steps for the first two.
+We wrote the first two down beforehand, and then borrowed virtual machines for 24 core-hours. `bench/pool_machines.sh` has the steps.
 
-1. **What does a power loss of all three servers leave?** Our kills keep the page cache or remove the whole folder. A real loss leaves torn files, and different ones on each
-   server. The ledger makes any forgetting harmless, but a server that does not start, or a stream that never elects a leader, would need its folder deleted by hand.
-   Four machines of one core answer this: three servers and a submitter.
-2. **Do eight machines run a campaign 7.2 times as fast as one, with cores 95% busy?** Here the servers, the workers and other work shared the same cores, and
-   there was no network. Eight machines of four cores, with 20,000 seeds, answer this.
-3. **Do deeds and leases hold beside hundreds of full vehicles that sync real disks?** A false takeover costs no result, but may cost a replay.
-4. **Do different processors give the same history for users' floating-point programs?** If not, a vehicle that moves between them is reported as lost.
+### What does a power loss of all three servers leave?
+
+Our own kills keep the page cache, or remove the whole folder. Here three servers of one core lost their unsynced writes together, and started again 3 s later. A fourth machine submitted.
+
+**It leaves nearly nothing.** About nine in ten of a server's files were empty. The results did not suffer: over six losses, three campaigns of 2,500 seeds gave one machine's summary,
+and three paced vehicles ended with the histories of their replays, with each of 127 confirmed injections once. But after one of those losses the pool did no work until the next.
+
+| after a loss about 150 s from the last start | pools | at work again | of those, with one server broken |
+| --- | --- | --- | --- |
+| the server starts on what is left | 4 | 3 | 2 |
+| its files are deleted first | 4, twice | 8 | 0 of the 4 whose logs we read |
+
+A broken server's Raft log began at 0, while its store numbered the same entries from where it had been. So a server now starts empty if the machine has booted since the server last stopped cleanly,
+or if a file that always has text is empty. The borrowed machines lose writes without booting, so only the second sign was tried on them. We did not empty it after every kill, since that would cost uncollected results for nothing.
+
+**A wrong guess: that the streams' descriptions would always be among the empty files.** In a pool that was 18 minutes old they were whole, and only Raft's files were empty. That server never joined its streams again, and nothing showed it
+until a second server died and the pool stopped. With all such files checked, the same faults left a working pool.
+
+### Do eight machines run a campaign 7.2 times as fast as one, with cores 95% busy?
+
+Eight machines of four cores ran 20,000 seeds. Three were servers too. Their processors were shared with other guests, and each took between 624 and 819 s to run the campaign alone. At their mean speed that is 712 s.
+
+| seeds in a task | the pool's time | times as fast | cores with a task | a server, and its network tunnel |
+| --- | --- | --- | --- | --- |
+| 1 | 104.2 s | 6.8 | 95.2% | 30 to 40% of a core |
+| 4 | 98.3 s | 7.25 | 95.8% | |
+| 4, again | 101.5 s | 7.0 | 95.6% | 15 to 19% of a core |
+
+So a task now has up to four seeds, and **the aim was met in one run and missed in the other**. In the second, the host took 27% of one machine away. Starting, the last tasks, and saving the failures leave the
+cores without tasks for about 4 s, which a longer campaign would hide. The kernels showed 8 to 11% of the time as idle or waiting, and 6 to 13% without the pool.
+
+### Faults on those eight
+
+The [manual](../docs/pool.md#figures) has the figures. **One missed the 20 s.** A server was paused for 22 s, only 11 s after another had come back empty. Two streams elected leaders, but the queue's did not until the pause ended.
+We suppose that the empty server had not caught up with it. `pool status` does not yet say whether a server has. Each try to replace the queue in such a stretch also leaves a consumer behind, for seven days.
+
+### Still open
+
+- **Do deeds and leases hold beside hundreds of full vehicles that sync real disks?** A false takeover costs no result, but may cost a replay.
+- **Do different processors give the same history for users' floating-point programs?** If not, a vehicle that moves between them is reported as lost.

@@ -80,14 +80,15 @@ std::string this_boot() {
 // but may never elect or follow a leader again (journal/pool.md).
 bool may_be_torn(const fs::path& folder) {
   if (fs::exists(folder / kInUse) && vehicle::read_text(folder / kInUse) != this_boot()) return true;
-  // A disk can also lose its power alone.
+  // A disk can also lose its power alone, and a kill can fall between the making of a file and its writing.
   std::error_code none;
-  for (const fs::path& stream : fs::directory_iterator(folder / "jetstream/$G/streams", none)) {
-    for (const char* file : {"meta.inf", "meta.sum"}) {
-      if (fs::is_empty(stream / file, none)) return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(
+      fs::recursive_directory_iterator(folder / "jetstream", none), [](const fs::path& file) {
+        const std::string name = file.filename();
+        const bool always_has_text = name.starts_with("meta.") || name.starts_with("snap.") ||
+                                     name == "tav.idx" || name == "peers.idx";
+        return always_has_text && fs::is_empty(file);
+      });
 }
 
 }  // namespace

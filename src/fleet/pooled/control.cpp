@@ -5,6 +5,7 @@
 
 #include "fleet/injection.hpp"
 #include "record/chunk_file.hpp"
+#include "record/reader.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -133,8 +134,8 @@ std::optional<Answer> Control::ask_owner(std::uint64_t item, const Request& requ
 
 std::string Control::inject(std::uint64_t item, const std::string& fault) const {
   try {
-    // Long enough for an election, and then for a standby to take over.
-    return pool::insist(2 * pool::kLongestElection, [&] {
+    // Long enough for a standby to take over, even if the servers need several elections.
+    return pool::insist(4 * pool::kLongestElection, [&] {
       OpenLogbook logbook(folder_, item);
       if (logbook.landing)
         throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
@@ -264,7 +265,17 @@ fs::path Control::fetch(std::uint64_t item) {
       throw InputError(
           fmt::format("{} is not flying; if it has ended, the fleet's own command collects it", name));
     });
-    copy_run(from, papers_in(folder_) / "so-far" / name);
+    // Its record may begin a new volume, or drop an old one, in the middle of the copy.
+    pool::insist(2 * pool::kLongestAnswer, [&] {
+      copy_run(from, papers_in(folder_) / "so-far" / name);
+      try {
+        record::Observer nobody;
+        record::Reader(papers_in(folder_) / "so-far" / name)
+            .replay(nobody, {.history = false, .attempts = false});
+      } catch (const InputError& error) {
+        throw pool::Unavailable(error.what());
+      }
+    });
     return papers_in(folder_) / "so-far" / name;
   } catch (const pool::Unavailable& error) {
     throw InputError(fmt::format("{} cannot be fetched: {}{}", name, error.what(), advice));

@@ -59,8 +59,9 @@ void Ownership::take_in(const Findings& found, bool may_take_over) {
   times_unchanged_ =
       std::exchange(sequence_, found.deed.sequence) == found.deed.sequence ? times_unchanged_ + 1 : 0;
   const std::optional<Deed> deed = pool::parse_as<Deed>(found.deed.text);
-  vacant_ = !deed || deed->owner == id_;
+  // If the engine has forgotten it, its owner gets the usual time to write it again.
   if (deed) deed_ = *deed;
+  vacant_ = deed_.owner.empty() || deed_.owner == id_;
   if (found.written) {
     owner_ |= may_take_over;
     renewed_ = asked_;

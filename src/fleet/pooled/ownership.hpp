@@ -56,7 +56,7 @@ class Ownership {
   const std::uint64_t item_;
   const std::string id_ = pool::unique_name();
   bool owner_ = false;
-  bool vacant_ = false;  // the deed is this copy's already, or there is none
+  bool vacant_ = false;  // the deed is this copy's already, or it has never seen one
   bool landed_ = false;
   bool ended_ = false;
   Deed deed_;

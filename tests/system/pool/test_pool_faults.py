@@ -12,7 +12,8 @@ from running import eventually
 @pytest.mark.parametrize("fault", ["death", "pause", "cut"])
 def test_a_task_that_was_on_a_failed_server_runs_elsewhere_and_counts_once(make_pool, fault):
     pool = make_pool(3, network=fault == "cut" or can_make_networks())
-    machines = {machine.name: machine.start() for machine in pool.servers}
+    # An election can hand seed 11 to every machine, which must leave a core for seed 2.
+    machines = {machine.name: machine.start(cores=2) for machine in pool.servers}
     rig = Rig(pool, 12)
     rig.hold(2, 11)
     submit = rig.submit()
@@ -50,6 +51,8 @@ def test_the_loss_of_the_quorum_and_then_of_every_machine_costs_only_time(make_p
     submit = pool.submit(*campaign, "--out", "pooled")
     eventually(lambda: len(items_done(tmp_path / "pooled")) >= 10, "some results", 300)
     for machine in pool.servers[:2]:
+        machine.pause()  # at once, or the campaign could end while a slow disk deletes the first one's folder
+    for machine in pool.servers[:2]:
         machine.die(disk)
     submit.says("the pool's servers have no quorum; waiting")
     status = pool.kestrel("pool", "status")
@@ -65,8 +68,10 @@ def test_the_loss_of_the_quorum_and_then_of_every_machine_costs_only_time(make_p
 def test_a_server_keeps_its_files_unless_a_power_loss_may_have_torn_them(make_pool):
     pool = make_pool()
     machine = pool.servers[0].start(cores=0)
-    in_use, stream = machine.folder / "server/in-use", machine.folder / "server/jetstream/$G/streams/KEPT"
-    for damage in lambda: in_use.write_text("an earlier boot"), lambda: os.truncate(stream / "meta.sum", 0):
+    in_use, stream = machine.folder / "server/in-use", machine.folder / "server/jetstream/$G/streams/WORK"
+    for damage in lambda: in_use.write_text("an earlier boot"), lambda: os.truncate(
+        next(stream.glob("obs/*/meta.inf")), 0
+    ):
         submit = pool.submit("campaign", "--seeds", 1)
         eventually(lambda: pool.status()["jobs"], "the job", 300)
         submit.kill()
