@@ -32,6 +32,8 @@ A curve keeps the lowest and highest sample of each step, each at its own time. 
 
 - With 73 of 100 vehicles lagging, their strong blue hid the two that had stopped. Lag now has a pale tile.
 - With both buses dead, every node showed as a member, since each still took itself for one. The page now goes by the view.
+- A vehicle with stock adapters was always troubled, for the silence of a bus that it does not have.
+- Eight copies of the browser test on one core timed out, since paced vehicles take all the time that they can get. The test now holds them whenever it can.
 - The first metrics had more messages accepted than submitted, since the two counts were copied at different times.
 - The sentences of `--why` were made in the page's script, so they could not be printed. They are now made once, in C++.
 - `--why` told the checker beforehand which messages to time. A chain's slowest pass is known only afterwards, so the checker now runs a second time. On 200 s of Kestrel-9 that adds 0.7 s to 2.1.

@@ -28,10 +28,12 @@ std::string first_few(const Vehicle& vehicle, NodeSet nodes) {
                      names.size() - kMostListed);
 }
 
-std::string payload(const auto& message) {
+std::string payload(const Vehicle& vehicle, const auto& message) {
   if (message.size == record::kLong) return fmt::format("digest {:02x}", fmt::join(message.data, ""));
   if (message.size == 0) return "no data";
-  return fmt::format("data {:02x}", fmt::join(std::span(message.data).first(message.size), ""));
+  const ByteSpan data = std::span(message.data).first(message.size);
+  const std::string values = signals_text(vehicle.streams.at(message.stream).signals, data, 8);
+  return fmt::format("data {:02x}{}", fmt::join(data, ""), values.empty() ? "" : " (" + values + ")");
 }
 
 std::string words(const Vehicle& vehicle, const Logged& logged) {
@@ -42,14 +44,14 @@ std::string words(const Vehicle& vehicle, const Logged& logged) {
                        out == 0 ? "" : ", without " + first_few(vehicle, out));
   }
   return fmt::format("deliver {} at position {}, {}{}", vehicle.streams.at(entry.stream).name, position,
-                     payload(entry), entry.late ? ", flagged late" : "");
+                     payload(vehicle, entry), entry.late ? ", flagged late" : "");
 }
 
 std::string words(const Vehicle& vehicle, const record::Event& event) {
   using enum record::EventKind;
   std::string text(record::name_of(event.kind, record::kEventNames));
   if (event.kind != excluded) text += fmt::format(" {}#{}", vehicle.streams.at(event.stream).name, event.n);
-  if (event.kind == submit) text += ", " + payload(event);
+  if (event.kind == submit) text += ", " + payload(vehicle, event);
   if (event.kind == accept)
     text += fmt::format(" at position {}{}", event.position, event.late ? ", flagged late" : "");
   if (event.kind == refuse) text += fmt::format(" as {}", record::name_of(event.reason, kRefusalNames));

@@ -3,6 +3,7 @@
 const CURVE_COLOURS = ["#1f62c4", "#e07b00", "#17794a", "#b8338a", "#0f9bb0", "#7a5230", "#6a4fc2", "#7c8a00"];
 // A mark is {t, until, kind, text}. Later kinds are drawn over earlier ones.
 const MARK_STYLES = {
+  gap: { colour: COLOUR.quiet, name: "not in the record" },
   view: { colour: USES.vote, name: "view" }, restart: { colour: "#17794a", name: "restart or repair" },
   fault: { colour: COLOUR.bad, name: "fault" }, breach: { colour: COLOUR.ink, name: "promise broken", labelled: true },
   failure: { colour: COLOUR.ink, name: "program failed", labelled: true },

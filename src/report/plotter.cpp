@@ -30,12 +30,10 @@ void Plotter::on_body(ByteSpan body) {
 }
 
 void Plotter::on_delivery(const record::Delivery& delivery) {
-  const record::Position end = delivery.first + delivery.entries.size();
-  for (next_position_ = std::max(next_position_, delivery.first); next_position_ < end; ++next_position_) {
-    const record::HistoryEntry& entry = delivery.entries[next_position_ - delivery.first];
-    if (entry.is_view() || !plotted_[entry.stream] || !grid_.holds(delivery.at)) continue;
-    for (const auto [signal, value] :
-         decode(vehicle_.streams[entry.stream].signals, bodies_.payload(entry))) {
+  for (const record::HistoryEntry& entry : news_.in(delivery)) {
+    const StreamId stream = vehicle_.original(entry.stream);
+    if (entry.is_view() || !plotted_[stream] || !grid_.holds(delivery.at)) continue;
+    for (const auto [signal, value] : decode(vehicle_.streams[stream].signals, bodies_.payload(entry))) {
       if (const auto found = of_signal_.find(signal); found != of_signal_.end())
         curves_[found->second].add(delivery.at, static_cast<double>(value));
     }

@@ -6,6 +6,7 @@
 #include "record/bodies.hpp"
 #include "record/observer.hpp"
 #include "report/curve.hpp"
+#include "report/first_deliveries.hpp"
 #include "report/quantities.hpp"
 
 namespace kestrel::report {
@@ -32,7 +33,7 @@ class Plotter final : public record::Observer {
   std::vector<Curve> curves_;
   std::unordered_map<const vehicle::Signal*, std::size_t> of_signal_;  // places in `curves_`
   std::vector<bool> plotted_;                                          // by stream
-  record::Position next_position_ = 0;
+  FirstDeliveries news_;
   record::Bodies bodies_;
 };
 

@@ -36,8 +36,9 @@ std::vector<Quantity> quantities_of(const vehicle::Vehicle& vehicle) {
     std::ranges::rotate(all, all.begin() + static_cast<std::ptrdiff_t>(vehicle.plant->inputs));
   }
   for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) {
-    for (const vehicle::Signal& signal : stream.signals)
-      all.push_back({stream.name, signal.name, id, &signal});
+    for (const vehicle::Signal& signal : stream.signals) {
+      if (!stream.is_copy) all.push_back({stream.name, signal.name, id, &signal});
+    }
     ++id;
   }
   std::map<std::string_view, std::size_t> places;

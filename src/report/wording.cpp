@@ -25,6 +25,14 @@ std::string fault_text(const vehicle::Vehicle& vehicle, const record::Fault& fau
   return text;
 }
 
+std::string fault_text(const vehicle::Vehicle& vehicle, const record::SegmentLine& line) {
+  const vehicle::Segment& segment = vehicle.segments[line.segment];
+  std::string text = fault_text(vehicle, record::Fault{.kind = line.fault.kind, .ends = line.fault.ends});
+  if (line.fault.node != kNoNode)
+    text += fmt::format(", {}", vehicle.name_of({line.segment, line.fault.node}));
+  return text + ", on the segment " + segment.name;
+}
+
 std::string view_text(const vehicle::Vehicle& vehicle, NodeSet members) {
   constexpr std::size_t kMostNamed = 6;
   std::vector<std::string_view> absent;

@@ -5,7 +5,7 @@
 namespace kestrel::sim {
 
 std::string_view name_of(BusState state) {
-  constexpr std::array kNames{"down", "split", "jammed", "silent", "disturbed", "working"};
+  constexpr std::array kNames{"down", "split", "jammed", "silent", "disturbed", "working", "absent"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 
@@ -15,7 +15,7 @@ std::vector<std::string> Health::troubles(Nanos last_accept) const {
   if (!has_group || !accepts)
     found.push_back(fmt::format("nothing accepted since {:.3f} s", Seconds(last_accept).count()));
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (buses[bus] != BusState::working)
+    if (buses[bus] < BusState::working)
       found.push_back(fmt::format("bus {:c} {}", 'a' + bus, name_of(buses[bus])));
   }
   if (has_group && nodes_out != 0)

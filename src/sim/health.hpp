@@ -17,6 +17,7 @@ enum class BusState : std::uint8_t {
   silent,     // it has carried no frame of late
   disturbed,  // some of its recent frames failed, it is noisy, or some node cannot use it
   working,
+  absent,  // the vehicle has only the other one
 };
 std::string_view name_of(BusState state);
 

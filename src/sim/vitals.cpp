@@ -148,6 +148,7 @@ Standing Vitals::standing(const Engine& engine, Nanos now) const {
       if (health.buses[bus] == BusState::down) standing.load[bus] = 0;
     }
   }
+  if (!contains(vehicle_.hardware.buses(), BusId{1})) health.buses[1] = BusState::absent;
   health.failing_disks = static_cast<std::uint8_t>(std::popcount(failing_disks));
   return standing;
 }

@@ -297,6 +297,16 @@ std::vector<Reading> decode(std::span<const Signal> signals, Data data) {
   return readings;
 }
 
+std::string signals_text(std::span<const Signal> signals, Data data, std::size_t most) {
+  std::string text;
+  for (const auto [signal, raw] : decode_raw(signals, data)) {
+    if (most-- == 0) return text + ", ...";
+    text += fmt::format("{}{} = {}", text.empty() ? "" : ", ", signal->name, signal->text_of(raw));
+    if (!signal->unit.empty()) text += ' ' + signal->unit;
+  }
+  return text;
+}
+
 std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws) {
   Packer packer(bytes);
   for (const auto& [name, raw] : raws) {

@@ -104,7 +104,10 @@ std::vector<Reading> decode(std::span<const Signal> signals, std::span<const std
 // Each value is rounded to the signal's nearest step. Throws std::invalid_argument, naming the signal, if it
 // is unknown, does not fit, is not selected by its multiplexer or contradicts another on shared bits.
 std::vector<std::uint8_t> encode(std::span<const Signal> signals, int bytes, const SignalValues& values);
-// The same with raw values, which keep every bit whatever the scale.
+// "cycle = 7, angle = 0.25 rad", with at most that many signals. Empty if there are none.
+std::string signals_text(std::span<const Signal> signals, std::span<const std::uint8_t> data,
+                         std::size_t most = kMaxSignals);
+// As decode and encode, with raw values, which keep every bit whatever the scale.
 std::vector<Reading> decode_raw(std::span<const Signal> signals, std::span<const std::uint8_t> data);
 std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws);
 

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "report/first_deliveries.hpp"
 #include "report/quantities.hpp"
 #include "sim/console.hpp"
 #include "vehicle/input_error.hpp"
@@ -57,6 +58,31 @@ report::Json standing_of(const std::filesystem::path& folder, const record::Read
   return standing;
 }
 
+struct LastView final : record::Observer {
+  void on_checkpoint(const record::Checkpoint& checkpoint) override { members = checkpoint.view; }
+  void on_delivery(const record::Delivery& delivery) override {
+    for (const record::HistoryEntry& entry : news.in(delivery))
+      members = entry.is_view() ? entry.members() : members;
+  }
+
+  report::FirstDeliveries news;
+  NodeSet members = 0;
+};
+
+// In the form that a status has.
+report::Json last_members(const record::Reader& reader) {
+  LastView last;
+  reader.replay(last, {.attempts = false, .from = reader.checkpoint_before(reader.extent().to)});
+  const vehicle::Vehicle& vehicle = reader.info().vehicle;
+  report::Json members{{"view", report::Json::array()}};
+  for_each_node(vehicle.all_nodes() & ~vehicle.retired_nodes(), [&](NodeId node) {
+    const bool is_member = contains(last.members, node);
+    members["nodes"].push_back({{"name", vehicle.nodes[node].name}, {"state", is_member ? "member" : "out"}});
+    if (is_member) members["view"].push_back(vehicle.nodes[node].name);
+  });
+  return members;
+}
+
 report::Json names_with(const vehicle::Vehicle& vehicle, const std::string& text) {
   const auto fits = [&](std::string_view name) {
     const auto lower = [](unsigned char letter) { return std::tolower(letter); };
@@ -91,6 +117,7 @@ report::Json answer_to(const std::filesystem::path& folder, const report::Json& 
   const record::Reader reader(folder);
   const std::string ask = question.at("ask");
   if (ask == "standing") return standing_of(folder, reader, question.at("live"));
+  if (ask == "members") return last_members(reader);
   if (ask == "quantities") return names_with(reader.info().vehicle, question.at("find"));
   if (ask != "stretch") throw vehicle::InputError("there is no such question");
   return read_stretch(folder, reader, grid_in(question), question.at("plot").get<std::vector<std::string>>());

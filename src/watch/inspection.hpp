@@ -16,6 +16,7 @@ inline constexpr std::chrono::seconds kPatienceAtStart{2};
 //
 //   {"ask": "standing", "live": BOOL}   how far the record reaches, what has failed, and the status if it is
 //   live
+//   {"ask": "members"}                  the last view in the record
 //   {"ask": "quantities", "find": TEXT} the first names that can be plotted and have that text in them
 //   {"ask": "stretch", "from": US, "to": US, "step": US, "plot": [NAME, ...]}   see stretch.hpp
 std::string inspect(const std::filesystem::path& folder, const std::string& question);

@@ -62,7 +62,7 @@ class Families {
       add("bus_load_ratio",
           "Share of the bus's time in use: over the last second, or over a run that has ended.",
           line.gauges.at("bus_load").at(bus), {{"bus", bus}});
-      if (!line.gauges.contains("bus_state")) continue;
+      if (!line.gauges.contains("bus_state") || line.gauges["bus_state"].at(bus) == "absent") continue;
       add("bus_working", "0 while the bus is down, split, jammed, silent or disturbed.",
           line.gauges["bus_state"].at(bus) == "working" ? 1 : 0, {{"bus", bus}});
     }

@@ -77,6 +77,14 @@ async function refreshPlots(line, standing, wanted) {
   if (!byId("scrub").matches(":active")) Object.assign(byId("scrub"), { max: last, value: to });
 }
 
+// Of a vehicle that has ended. They take a while to find, so they are asked for once.
+let members = {};
+async function lastMembers({ item }, { run, end }) {
+  const key = JSON.stringify([item, run, end]);
+  if (members.key !== key) members = { ...await ask(item, { ask: "members" }), key };
+  return members;
+}
+
 function clearPlots() {
   plots.show([], 0, []);
   byId("events").replaceChildren();
@@ -93,6 +101,7 @@ async function keepRefreshingVehicle() {
       shown = line.item;
       try {
         standing = await ask(line.item, { ask: "standing", live: underWay(line) && (line.state === "held" || line.silence_s < 2) });
+        if (!underWay(line)) standing.members = await lastMembers(line, standing);
         showVehicle(line, standing);
         await refreshPlots(line, standing, wanted);
         byId("unread").hidden = true;

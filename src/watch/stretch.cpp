@@ -22,6 +22,9 @@ class Stopwatch {
   Stopwatch(const vehicle::Vehicle& vehicle, Nanos reading_from)
       : submits_(vehicle.streams.size()), reading_from_(reading_from) {}
 
+  // After a gap in the record.
+  void resume_at(Nanos at) { reading_from_ = std::max(reading_from_, at); }
+
   void on_delivery(const record::Delivery& delivery) {
     for (record::Position position = delivery.first; position < delivery.first + delivery.entries.size();
          ++position)
@@ -59,6 +62,7 @@ class StretchReader final : public record::Observer {
         steps_(static_cast<std::size_t>((grid.to - grid.from) / grid_.step) + 1,
                {{}, std::vector<Nanos>(vehicle.classes.size())}) {}
 
+  void on_checkpoint(const record::Checkpoint& checkpoint) override { stopwatch_.resume_at(checkpoint.at); }
   void on_body(ByteSpan body) override { plotter_.on_body(body); }
   void on_progress(Nanos at) override { plotter_.on_progress(at); }
 
@@ -75,18 +79,35 @@ class StretchReader final : public record::Observer {
   void on_delivery(const record::Delivery& delivery) override {
     plotter_.on_delivery(delivery);
     stopwatch_.on_delivery(delivery);
-    const record::Position end = delivery.first + delivery.entries.size();
-    for (next_position_ = std::max(next_position_, delivery.first); next_position_ < end; ++next_position_) {
-      const record::HistoryEntry& entry = delivery.entries[next_position_ - delivery.first];
+    for (const record::HistoryEntry& entry : news_.in(delivery)) {
       if (entry.is_view()) mark(delivery.at, "view", report::view_text(vehicle_, entry.members()));
     }
   }
 
   void on_fault(const record::Fault& fault) override {
+    mark_fault(fault, report::fault_text(vehicle_, fault));
+  }
+
+  void on_segment(const record::SegmentLine& line) override {
+    if (line.kind == record::SegmentLine::Kind::fault)
+      mark_fault(line.fault, report::fault_text(vehicle_, line));
+  }
+
+  void mark_gap(const record::Gap& gap) {
+    for (Nanos at = grid_.from; Step & step : steps_) {
+      step.dropped |= at < gap.to && at + grid_.step > gap.from;
+      at += grid_.step;
+    }
+    marks_.push_back({{"t", micros(std::max(gap.from, grid_.from))},
+                      {"until", micros(std::min(gap.to, grid_.to))},
+                      {"kind", "gap"},
+                      {"text", "--keep has dropped the record until " + report::instant_text(gap.to)}});
+  }
+
+  void mark_fault(const record::Fault& fault, std::string text) {
     if (fault.kind == FaultKind::omission) return;  // the load shows those
     const bool mends = fault.kind == FaultKind::restart || fault.kind == FaultKind::resume ||
                        fault.kind == FaultKind::repair;
-    std::string text = report::fault_text(vehicle_, fault);
     if (fault.until != kNever) text += ", for " + report::span_text(fault.until - fault.at);
     mark(fault.at, mends ? "restart" : "fault", text, fault.until);
   }
@@ -136,6 +157,7 @@ class StretchReader final : public record::Observer {
   struct Step {
     std::array<Carried, kBusCount> buses;
     std::vector<Nanos> worst;  // by class
+    bool dropped = false;
   };
 
   Step& step_at(Nanos at) { return steps_[static_cast<std::size_t>((at - grid_.from) / grid_.step)]; }
@@ -155,7 +177,7 @@ class StretchReader final : public record::Observer {
     report::Json points = report::Json::array();
     for (Nanos at = grid_.from; const Step& step : steps_) {
       at += grid_.step;
-      const double share = share_of(step, at <= grid_.to);
+      const double share = share_of(step, at <= grid_.to && !step.dropped);
       if (share >= 0) points.push_back({micros(at - grid_.step / 2), std::ceil(1000 * share) / 10});
     }
     return {{"chart", chart},
@@ -172,7 +194,7 @@ class StretchReader final : public record::Observer {
   Stopwatch stopwatch_;
   std::vector<Step> steps_;
   std::array<Nanos, kBusCount> counted_until_{};
-  record::Position next_position_ = 0;
+  report::FirstDeliveries news_;
   report::Json marks_ = report::Json::array();
 };
 
@@ -188,6 +210,7 @@ report::Json read_stretch(const std::filesystem::path& folder, const record::Rea
   StretchReader stretch(vehicle, grid, from, plotter);
   reader.replay(stretch, {.attempts = false, .from = from, .to = grid.to});
   reader.replay(stretch, {.history = false, .from = grid.from, .to = grid.to});
+  for (const record::Gap& gap : reader.gaps_between(grid.from, grid.to)) stretch.mark_gap(gap);
   return stretch.result();
 }
 

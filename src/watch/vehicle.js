@@ -20,13 +20,13 @@ function showFacts(line, standing) {
 }
 
 function showNodes(standing) {
-  const { nodes = [], view } = standing?.status ?? {};
+  const { nodes = [], view } = standing?.status ?? standing?.members ?? {};
   byId("nodes").replaceChildren(...nodes.map(told => {
     // A node that is cut off may still take itself for a member.
     const node = told.state === "member" && !view.includes(told.name) ? { ...told, state: "out" } : told;
-    const buses = ["a", "b"];
+    const buses = ["a", "b"].filter(bus => node[bus]);
     // A bus that is down for all is no news about one node.
-    const ailing = node.state !== "member" ? [] : buses.filter(bus => node[bus].state !== "active" && standing.status.bus_state[bus] !== "down");
+    const ailing = node.state !== "member" ? [] : buses.filter(bus => node[bus].state !== "active" && !["down", "absent"].includes(standing.status.bus_state[bus]));
     const remark = node.state === "member" ? ailing.map(bus => `${words(node[bus].state)} on ${bus}`).join(", ") : node.state;
     const title = buses.map(bus => `bus ${bus}: ${words(node[bus].state)}, TEC ${node[bus].transmit_errors}, REC ${node[bus].receive_errors}`).join("\n");
     return element("span", { className: ailing.length ? "ailing" : node.state, title }, remark ? `${node.name}: ${remark}` : node.name);
@@ -45,6 +45,7 @@ function showBuses(line) {
   const { gauges } = line;
   byId("load").replaceChildren(...Object.entries(gauges.bus_load ?? {}).flatMap(([bus, load]) => {
     const state = gauges.bus_state?.[bus];
+    if (state === "absent") return [];
     const sound = !state || state === "working";
     return [element("div", {}, `Bus ${bus}: `, ...(state ? [element(sound ? "span" : "b", {}, state), `, ${percent(load)} load`] : [`${percent(load)} load over the run`])),
       bar([[load, sound ? USES.data : COLOUR.bad]])];

@@ -120,3 +120,32 @@ def test_a_chain_that_broke_off_says_where(kestrel, report, six, tmp_path):
     kestrel("run", six, write_scenario(tmp_path, 0.2, crash(node, 50)), "--out", tmp_path / "run")
     said = report("--why", f"{chain['name']}#15", folder=tmp_path / "run").stdout
     assert "broke off" in said and f"#15 never reached {node}" in said
+
+
+def test_diff_shows_the_signals_of_the_first_message_that_differs(kestrel, root, environment, tmp_path):
+    example = root / "examples/closed_loop"
+    for name, scenario in ("plain", []), ("stuck", [example / "stuck-imu.toml"]):
+        kestrel(
+            "run",
+            example / "vehicle.toml",
+            *scenario,
+            "--duration",
+            0.2,
+            "--out",
+            tmp_path / name,
+            env=environment,
+        )
+    said = kestrel("diff", tmp_path / "plain", tmp_path / "stuck", status=1).stdout
+    assert re.search(
+        r"B: submit imu-b.sample#30, data \w+ \(cycle = 30, angle = \S+ rad, rate = 3 rad/s\)", said
+    )
+
+
+def test_a_devices_signal_is_one_curve_through_a_change_of_gateway(kestrel, root, curves, tmp_path):
+    files = root / "tests/system/devices/pair.toml", write_scenario(tmp_path, 0.3, crash("gw-a", 100))
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run")
+    options = "--event", "deliver", "--node", "fc-a", "--stream", "wheel.speed"
+    readings = json_lines(kestrel("history", tmp_path / "run", *options).stdout)
+    (points,) = curves("--plot", "count", folder=tmp_path / "run").values()
+    assert [value for _, value in points] == [line["signals"]["count"] for line in readings]
+    assert readings[-1]["via"] == "gw-b"
