@@ -31,7 +31,7 @@ std::string bus_text(const json& status, const char* bus) {
 
 std::string standing_fault_text(const json& fault) {
   std::string text = fault.at("kind");
-  for (const char* key : {"node", "bus"}) {
+  for (const char* key : {"node", "bus", "segment"}) {
     if (fault.contains(key)) text += fmt::format(" {}={}", key, fault[key].get<std::string>());
   }
   return fmt::format("{} since {:.3f} s", text, fault.at("since_s").get<double>());

@@ -98,6 +98,12 @@ Json Console::status(bool stopped) const {
                    {"to_refill", standing.shortfall.to_refill}};
   const std::vector<record::Fault> faults = vitals_.faults_in_force(simulation_.engine(), now);
   for (const record::Fault& fault : faults) report["faults"].push_back(describe_fault(fault, vehicle));
+  for (record::SegmentLine line : vitals_.segment_faults(now)) {
+    const NodeId station = std::exchange(line.fault.node, kNoNode);
+    Json& described = report["faults"].emplace_back(describe_fault(line.fault, vehicle));
+    described["segment"] = vehicle.segments[line.segment].name;
+    if (station != kNoNode) described["node"] = vehicle.name_of({line.segment, station});
+  }
   for_each_node(vehicle.all_nodes(), [&](NodeId node) {
     if (contains(standing.view, node)) report["view"].push_back(vehicle.nodes[node].name);
     report["nodes"].push_back(describe_node(node, faults));

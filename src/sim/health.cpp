@@ -22,6 +22,8 @@ std::vector<std::string> Health::troubles(Nanos last_accept) const {
     found.push_back(fmt::format("{} node{} out", nodes_out, nodes_out > 1 ? "s" : ""));
   if (failing_disks != 0)
     found.push_back(fmt::format("{} disk{} failing", failing_disks, failing_disks > 1 ? "s" : ""));
+  if (faulty_segments != 0)
+    found.push_back(fmt::format("{} segment{} faulty", faulty_segments, faulty_segments > 1 ? "s" : ""));
   if (has_group && !log_is_whole) found.emplace_back("log not known to be on every disk");
   if (stopped) found.emplace_back(kStoppedByHand);
   return found;

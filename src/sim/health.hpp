@@ -28,9 +28,10 @@ struct alignas(8) Health {
   std::array<BusState, kBusCount> buses{};
   std::uint8_t nodes_out = 0;  // not running, or not in the view
   std::uint8_t failing_disks = 0;
+  std::uint8_t faulty_segments = 0;  // a fault is in force there, or a device is dead
   bool has_group = false;
-  bool accepts = false;  // what is submitted
-  bool log_is_whole = false;
+  bool accepts : 1 = false;  // what is submitted
+  bool log_is_whole : 1 = false;
   bool stopped = false;  // by `kestrel step`, while the rest of its fleet runs
 
   // In words. Empty only if all has been seen to be well.

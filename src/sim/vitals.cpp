@@ -76,6 +76,24 @@ void Vitals::note(const record::Fault& fault) {
   if (vehicle::lasts(fault.kind)) faults_.push_back(fault);
 }
 
+void Vitals::on_segment(const record::SegmentLine& line) {
+  if (line.kind != record::SegmentLine::Kind::fault) return;
+  const record::Fault& fault = line.fault;
+  const bool switches = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
+  std::erase_if(segment_faults_, [&](const record::SegmentLine& earlier) {
+    const bool of_that_life = earlier.fault.node == fault.node && strikes_software(earlier.fault.kind);
+    return earlier.fault.until <= fault.at ||
+           (earlier.segment == line.segment && (fault.repairs(earlier.fault) || (switches && of_that_life)));
+  });
+  if (lasts(fault.kind) || fault.kind == FaultKind::crash) segment_faults_.push_back(line);
+}
+
+std::vector<record::SegmentLine> Vitals::segment_faults(Nanos now) const {
+  std::vector<record::SegmentLine> lines = segment_faults_;
+  std::erase_if(lines, [&](const record::SegmentLine& line) { return line.fault.until <= now; });
+  return lines;
+}
+
 std::vector<record::Fault> Vitals::faults_in_force(const Engine& engine, Nanos now) const {
   std::vector<record::Fault> faults = faults_;
   std::erase_if(faults, [&](const record::Fault& fault) {
@@ -149,6 +167,9 @@ Standing Vitals::standing(const Engine& engine, Nanos now) const {
     }
   }
   if (!contains(vehicle_.hardware.buses(), BusId{1})) health.buses[1] = BusState::absent;
+  NodeSet faulty_segments = 0;
+  for (const record::SegmentLine& line : segment_faults(now)) faulty_segments |= only(line.segment);
+  health.faulty_segments = static_cast<std::uint8_t>(std::popcount(faulty_segments));
   health.failing_disks = static_cast<std::uint8_t>(std::popcount(failing_disks));
   return standing;
 }

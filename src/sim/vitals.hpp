@@ -24,6 +24,7 @@ class Vitals final : public record::Observer {
 
   void on_event(const record::Event& event) override;
   void on_attempts(std::span<const record::Attempt> attempts) override;
+  void on_segment(const record::SegmentLine& line) override;
   void on_progress(Nanos at) override;
   // The moment it strikes, which is before the record has it.
   void note(const record::Fault& fault);
@@ -31,6 +32,8 @@ class Vitals final : public record::Observer {
   // Neither asks a node.
   [[nodiscard]] Standing standing(const Engine& engine, Nanos now) const;
   [[nodiscard]] std::vector<record::Fault> faults_in_force(const Engine& engine, Nanos now) const;
+  // The crash of a device is in force until its restart.
+  [[nodiscard]] std::vector<record::SegmentLine> segment_faults(Nanos now) const;
 
  private:
   struct Carried {
@@ -57,6 +60,7 @@ class Vitals final : public record::Observer {
   Nanos last_accept_;
   Nanos first_unaccepted_ = kNever;  // the first submit since then
   std::vector<record::Fault> faults_;
+  std::vector<record::SegmentLine> segment_faults_;
 };
 
 }  // namespace kestrel::sim

@@ -54,7 +54,7 @@ void Gateways::take(const record::Event& event) {
   if (event.kind == record::EventKind::refuse && under_way_.contains(event.stream))
     std::erase_if(under_way_[event.stream], [&](const Heard& heard) { return heard.n == event.n; });
   for (Post& post : posts_) {
-    if (post.node != event.node) continue;
+    if (post.node != event.node || event.at == post.died_at) continue;
     const vehicle::Mapping* mapping = segment_of(post).mapping_of(context_->vehicle.original(event.stream));
     if (event.kind == record::EventKind::submit && mapping != nullptr && !mapping->command)
       check_submit(post, *mapping, event);
@@ -79,7 +79,7 @@ void Gateways::take(const record::Delivery& delivery) {
       mapping->command ? void(++figures_of(mapping->stream).offered) : time_reading(entry, delivery.at);
     }
     for (Post& post : posts_) {
-      if (!contains(delivery.nodes, post.node)) continue;
+      if (!contains(delivery.nodes, post.node) || delivery.at == post.died_at) continue;
       if (entry.is_view()) take_view(post, delivery.at, entry.members());
       if (mapping == nullptr || mapping->segment != post.segment) continue;
       Lane& lane = lane_of(post, *mapping);
@@ -120,7 +120,10 @@ void Gateways::on_fault(const record::Fault& fault) {
   pass_time(fault.at);
   if (fault.kind == resume && fault.node == kNoNode) std::ranges::fill(cables_, Cable{});
   for (Post& post : posts_) {
-    if (fault.kind == power_cycle || (fault.kind == crash && fault.node == post.node)) reset(post);
+    if (fault.kind == power_cycle || (fault.kind == crash && fault.node == post.node)) {
+      reset(post);
+      post.died_at = fault.at;
+    }
     if (fault.node != post.node) continue;
     post.leaving |= fault.kind == leave;
     if (fault.kind != pause && fault.kind != babble) continue;

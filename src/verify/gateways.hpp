@@ -47,7 +47,7 @@ class Gateways {
     Nanos owed_since = kNever;      // a reading must go to the group once this gateway is active
     record::Position position = 0;  // of the command
     bool unsure = false;            // `previous` came during a stall
-    bool may_repeat = false;        // it has heard the other gateway write, and need not answer
+    bool may_repeat = false;        // it has heard the other gateway write during a stall
 
     KESTREL_SAVED(fresh, previous, submitted, delivered, submitted_at, owed_since, position, unsure,
                   may_repeat);
@@ -72,12 +72,13 @@ class Gateways {
     Nanos neglected{};                    // for so long the segment has been idle while a command waited
     Nanos active_since = kNever;
     Nanos stalled_until = kLongAgo;
+    Nanos died_at = kLongAgo;  // its last lines of that instant follow the crash line
     bool member = false;
     bool leaving = false;
     bool alone = false;  // the other gateway is not in its view
 
     KESTREL_SAVED(segment, station, node, lanes, commands, written, neglected, active_since, stalled_until,
-                  member, leaving, alone);
+                  died_at, member, leaving, alone);
   };
   struct Cable {
     Nanos idle_since{};

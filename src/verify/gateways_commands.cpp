@@ -50,11 +50,8 @@ void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
       continue;
     const bool may_follow =
         std::ranges::any_of(post.commands, [&](const Command& one) { return stream.has_id_of(one.frame); });
-    if (may_follow) {
-      lane_of(post, mapping).may_repeat = true;
-    } else {
-      expect(post, mapping.stream, *newest, line.at);
-    }
+    expect(post, mapping.stream, *newest, line.at);
+    post.commands.back().optional = may_follow;
   }
 }
 

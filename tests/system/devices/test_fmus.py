@@ -14,7 +14,8 @@ from runs import summary_of
 pytestmark = needs_fmi
 
 PYTHON_TANK = """
-from pythonfmu import Boolean, Fmi2Causality as Is, Fmi2Slave, Fmi2Variability as Varies, Integer, Real, String
+from pythonfmu import Boolean, Fmi2Slave, Integer, Real, String
+from pythonfmu import Fmi2Causality as Is, Fmi2Variability as Varies
 
 class Tank(Fmi2Slave):
     def __init__(self, **options):

@@ -1,4 +1,4 @@
-"""The checker catches each way in which a gateway could break its rules. Each test doctors one true history."""
+"""The checker catches each breach of a gateway's rules. Each test doctors one true history."""
 
 import json
 

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from pair import PAIR, changed, data, delivered, frames, scenario
+from running import Running, eventually
 from runs import summary_of
 
 CRASH = 'kind = "crash", node = "gw-a", at_ms = 303, restart_after_ms = 300'
@@ -144,7 +145,8 @@ def test_a_run_resumes_with_new_streams_but_not_with_other_segments(kestrel, his
     kestrel("run", PAIR, dead, *options)
     refused = kestrel("run", changed(tmp_path, "0x201", "0x202"), *options, "--resume", status=2)
     assert "segment" in refused.stderr
-    new = '[[stream]]\nname = "new"\nsender = "fc-c"\nclass = "control"\nbytes = 1\nperiod_ms = 50\n\n[[stream]]'
+    keys = 'name = "new"\nsender = "fc-c"\nclass = "control"\nbytes = 1\nperiod_ms = 50'
+    new = f"[[stream]]\n{keys}\n[[stream]]"
     kestrel("run", changed(tmp_path, "[[stream]]", new), "--duration", 0.3, *options, "--resume")
     assert len(delivered(history_of(tmp_path / "run"), "wheel.speed")) in (54, 55, 56)
 
@@ -248,3 +250,19 @@ def test_a_check_from_a_checkpoint_gives_the_same_verdict(kestrel, simulate, tmp
     assert json.loads(kestrel("history", tmp_path / "run").stdout.splitlines()[0])["t"] > 10**7
     checked = json.loads(kestrel("check", tmp_path / "run", "--json").stdout)
     assert (checked["crossings"], checked["promises"]) == (summary["crossings"], summary["promises"])
+
+
+def test_status_shows_injected_faults_on_segments(kestrel, binary, tmp_path):
+    folder = tmp_path / "run"
+    arguments = "run", PAIR, "--duration", 3600, "--realtime", "--in-process", "--out", folder
+    with Running(binary, arguments, folder, tmp_path / "log") as run:
+        run.wait_for_view(5)
+        kestrel("inject", folder, "crash", "node=wheel")
+        kestrel("inject", folder, "bus_down", "segment=power")
+        eventually(lambda: len(run.status()["faults"]) == 2, "both faults")
+        shown = kestrel("status", folder).stdout
+        assert "2 segments faulty" in shown and "crash node=wheel segment=wheels" in shown
+        kestrel("inject", folder, "restart", "node=wheel")
+        kestrel("inject", folder, "repair")
+        eventually(lambda: "segment" not in kestrel("status", folder).stdout, "their end")
+        run.interrupt()

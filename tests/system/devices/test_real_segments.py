@@ -1,4 +1,4 @@
-"""A device on a real interface of Debian's kernel: first beside a simulated vehicle, and then beside real nodes."""
+"""A device on an interface of Debian's kernel, beside a simulated vehicle and then beside real nodes."""
 
 import json
 import platform
