@@ -6,8 +6,7 @@
 
 **Cause.** The disks' log may begin anywhere within the retention time, so the checker kept a hash of each position in it.
 
-**Fix.** It still keeps them, but all except the last 32 blocks are in a temporary file, whose room is used again. So every check is as it was. Memory now grows as it does without a limit.
+**Fix.** The hashes first moved to a temporary file. They are now [folded into sums](../bounded-records.md), and the disks cut their log only where a sum begins.
+Folding alone would leave the span where the log begins unchecked, which was [an earlier bug](check-passes-wrong-log-under-retention.md).
 
-**Not built.** Folding the young blocks, which would leave the block where the log begins unchecked. That was [an earlier bug](check-passes-wrong-log-under-retention.md).
-
-**Test.** `ShelvedDigests.FindAChangeInTheBlockWhereTheLogBegins`, and the rest of `shelf_test.cpp`.
+**Test.** `BlockDigests.FindAChangeInTheSpanWhereTheLogBegins`, and the rest of `block_digests_test.cpp`.

@@ -8,6 +8,7 @@ namespace kestrel::analysis {
 struct Extras {
   bool every_stream = false;
   std::optional<double> error_rate;  // of frames, to say how often k is exceeded
+  std::string remarks{};             // lines that the text has just before its verdict
 };
 
 // Each class's worst stream (or every stream), where its time goes, the (k, f) pairs and any advice.

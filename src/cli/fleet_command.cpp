@@ -10,6 +10,7 @@
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
 #include "sim/admission.hpp"
+#include "sim/footprint.hpp"
 #include "store/earlier_runs.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -73,6 +74,10 @@ class FleetCommand final : public Command {
                                vehicle::to_toml(kind.job.scenario, kind.job.vehicle), kind.job.protocol,
                                programs, given_.realtime, given_.stall_limit_s});
     }
+    const Kind& usual = kinds_.at(kEveryOther);
+    const int shards = spec.shard ? static_cast<int>(spec.shard->count) : 1;
+    sim::warn_if_too_large(usual.job, usual.options.keep, (vehicles_ - 1) / shards + 1,
+                           std::popcount(usual.job.vehicle.computers()), given_.out);
     if (given_.resume) carry_over_each(spec.shard);
     spec.resume = given_.resume;
     spec.folder = given_.out;

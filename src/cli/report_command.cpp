@@ -21,8 +21,8 @@ class ReportCommand final : public Command {
              "Explain the times of these: STREAM#NUMBER, CHAIN#NUMBER, pos=POSITION, or a STREAM's or "
              "CHAIN's slowest"},
             {"--plot", &wishes_.plot, "NAME,...: plot only these signals, plant values or streams"},
-            {"--from-ms", &times_.from_ms, "Plot only from this time, and so in more detail"},
-            {"--to-ms", &times_.to_ms, "Plot only until this time"},
+            {"--from-ms", &times_.from_ms, "Show only from this time, and so in more detail"},
+            {"--to-ms", &times_.to_ms, "Show only until this time"},
             {"--out", &out_, "Where to write the page, in place of DIR/report.html"}};
   }
 

@@ -9,6 +9,7 @@
 
 #include "deploy/core_layout.hpp"
 #include "deploy/deployment.hpp"
+#include "disk/disk_log.hpp"
 #include "flatsat/linux_board.hpp"
 #include "flatsat/recording_runner.hpp"
 #include "node/gateways.hpp"
@@ -74,7 +75,7 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
   // The first round only finds out how much memory it takes.
   for (std::vector<std::byte> memory;;) {
     core::Arena arena(memory);
-    RecordingRunner runner(boot, vehicle, application, arena, record, disk);
+    RecordingRunner runner(boot, vehicle, application, arena, record);
     Whole stack(plan, boot.self,
                 {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
     if (arena.fits()) return runner.run(board, stack, plan);

@@ -15,10 +15,9 @@ std::invalid_argument no_plant(std::string_view name) {
 
 RecordingRunner::RecordingRunner(const firmware::Boot& boot, const vehicle::Vehicle& vehicle,
                                  node::Application& application, protocol::core::Arena& arena,
-                                 LifeRecord& record, disk::DiskLog* disk)
+                                 LifeRecord& record)
     : Runner(boot, vehicle, application, arena),
       record_(record),
-      disk_(disk),
       numbers_(vehicle.streams.size()),
       request_memory_(node::RequestQueue::memory_for(kQueueBytes)) {
   requests_.use(request_memory_);
@@ -74,7 +73,6 @@ void RecordingRunner::on_accept(StreamId stream, node::Serial n, node::Position 
   accept.position = position;
   accept.late = late;
   record_.add(accept);
-  if (disk_ != nullptr) disk_->note_accepted(position);
   application_.on_accept(stream, n, position, late);
 }
 

@@ -1,7 +1,6 @@
 // The firmware's host, with what a Linux process can add: a history, and words for a program's mistakes.
 #pragma once
 
-#include "disk/disk_log.hpp"
 #include "firmware/runner.hpp"
 #include "flatsat/life_record.hpp"
 #include "node/message_numbers.hpp"
@@ -10,9 +9,8 @@ namespace kestrel::flatsat {
 
 class RecordingRunner final : public firmware::Runner {
  public:
-  // `disk` is null unless the node is a computer.
   RecordingRunner(const firmware::Boot& boot, const vehicle::Vehicle& vehicle, node::Application& application,
-                  protocol::core::Arena& arena, LifeRecord& record, disk::DiskLog* disk);
+                  protocol::core::Arena& arena, LifeRecord& record);
 
  private:
   void on_misuse(node::Misuse what, StreamId stream, std::size_t size) const override;
@@ -35,7 +33,6 @@ class RecordingRunner final : public firmware::Runner {
   void say(std::string_view news) const;
 
   LifeRecord& record_;
-  disk::DiskLog* disk_;
   std::vector<node::MessageNumbers> numbers_;  // by stream
   std::vector<std::uint8_t> request_memory_;
   bool check_failed_ = false;

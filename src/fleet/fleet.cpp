@@ -69,6 +69,7 @@ class Fleet {
       } else if (!reap_one()) {
         if (scheduler_) scheduler_->turn();
         notice_failures();
+        if (spec_.paced && !lag_told_) notice_lag();
         if (line_.due()) show_progress();
         rest = std::chrono::milliseconds(10);
       }
@@ -170,6 +171,15 @@ class Fleet {
     }
   }
 
+  void notice_lag() {
+    for (const auto& [index, process] : running_) {
+      if (progress_[index].gauges.load().worst_lag <= kMostLag || std::exchange(lag_told_, true)) continue;
+      line_.clear();
+      fmt::print(stderr, "kestrel: the fleet cannot keep up with real time: a vehicle is over {} ms behind\n",
+                 kMostLag.count());
+    }
+  }
+
   // Once for each vehicle, on a line that stays.
   void announce(std::uint64_t item, const std::string& what) {
     if (!failed_.insert(item).second) return;
@@ -216,6 +226,7 @@ class Fleet {
   std::optional<Scheduler> scheduler_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
+  bool lag_told_ = false;
   std::size_t started_ = 0;
   std::map<std::size_t, os::Child> running_;  // by index in items_
   std::set<std::uint64_t> failed_;            // items

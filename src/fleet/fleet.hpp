@@ -12,6 +12,9 @@ struct Member {
   sim::RunOptions options;
 };
 
+// A paced vehicle that is ever further behind the wall clock has not kept up.
+inline constexpr std::chrono::milliseconds kMostLag{100};
+
 struct Spec {
   std::filesystem::path folder;
   std::filesystem::path junit;  // to write, if any

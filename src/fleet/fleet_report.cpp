@@ -36,6 +36,27 @@ void add_verdicts(Json& fleet, const Json& run) {
   }
 }
 
+void add_lag(Json& fleet, Json& row, const Json& counters) {
+  if (!counters.contains("lag_max_us")) return;
+  row["worst_lag_us"] = counters["lag_max_us"];
+  raise(fleet["worst_lag_us"], row["worst_lag_us"]);
+  add(fleet["lagging"], row["worst_lag_us"] > std::chrono::microseconds(kMostLag).count() ? 1 : 0);
+}
+
+double lag_ms(const Json& run) { return run.value("worst_lag_us", 0.0) / 1000; }
+
+void print_lag(const Json& fleet) {
+  if (!fleet.contains("worst_lag_us")) return;
+  const Json& worst = *std::ranges::max_element(fleet["runs"], {}, lag_ms);
+  fmt::print("Lag behind the wall clock: at worst {:.1f} ms, in {}, and {} us at the 99th percentile.\n",
+             lag_ms(worst), worst["folder"].get<std::string>(), fleet["counters"]["lag_p99_us"].dump());
+  if (fleet["lagging"] == 0) return;
+  fmt::print(
+      "The fleet could not keep up with real time: {} of its vehicles fell over {} ms behind. That changes "
+      "no history or verdict.\n",
+      fleet["lagging"].dump(), kMostLag.count());
+}
+
 std::string percent(const Json& share) {
   return fmt::format("{:.1f}%", std::floor(1000 * share.get<double>()) / 10);
 }
@@ -70,6 +91,7 @@ Json summarize(const shard::Merged& merged) {
     }
     finished += run.at("counters").contains("interrupted") ? 0 : 1;
     add_verdicts(fleet, run);
+    add_lag(fleet, row, run.at("counters"));
     row["program_failures"] = run.at("program_failures").size();
     for (Json failure : run.at("program_failures")) {
       failure["folder"] = row["folder"];
@@ -90,16 +112,17 @@ std::string span_of_times(const Json& fleet) {
   return shortest == longest ? shortest : shortest + " to " + longest;
 }
 
-void print_rows(const Json& runs) {
-  constexpr std::string_view kRow = "{:<13} {:>10} {:>10} {:>10} {:>8} {:>6} {:>12} {:>7}  {}\n";
+void print_rows(const Json& runs, bool paced) {
+  constexpr std::string_view kRow = "{:<13} {:>10} {:>10} {:>10} {:>8} {:>6} {:>12} {:>7}{}  {}\n";
   fmt::print(kRow, "vehicle", "seed", "submitted", "accepted", "refused", "late", "removal, us", "judged",
-             "promises");
+             paced ? "  worst lag, ms" : "", "promises");
   for (const Json& run : runs) {
     const bool held = run["violations"] == 0;
     if (held && run["program_failures"] == 0 && runs.size() > kMostRows) continue;
     fmt::print(kRow, run["folder"].get<std::string>(), run["seed"].dump(), run["submitted"].dump(),
                run["accepted"].dump(), run["refused"].dump(), run["late"].dump(),
                run["max_removal_us"].dump(), percent(run["share_judged"]),
+               paced ? fmt::format("{:15.1f}", lag_ms(run)) : "",
                held ? "none broken" : "BROKEN: " + run["replay"].get<std::string>());
   }
 }
@@ -128,13 +151,10 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 
-  print_rows(fleet["runs"]);
+  print_rows(fleet["runs"], fleet.contains("worst_lag_us"));
   fmt::print("\n{} of {} vehicles, {} s of bus time each, in {:.3f} s.\n", fleet["finished"].get<int>(),
              merged.job.items, span_of_times(fleet), fleet["wall_s"].get<double>());
-  if (const Json lag = fleet.value("/counters/lag_p99_us"_json_pointer, Json()); !lag.is_null()) {
-    fmt::print("Lag behind the wall clock: {} us at the 99th percentile, in the worst vehicle.\n",
-               lag.dump());
-  }
+  print_lag(fleet);
   std::vector<std::string> unjudged;
   for (const auto& [name, promise] : fleet["promises"].items()) {
     if (promise["verdict"] == "not judged") unjudged.push_back(name);

@@ -16,6 +16,7 @@ class Clock {
                                                  (1 + static_cast<double>(drift_) * 0x1p-64))),
         origin_(vehicle::Random(seed, kOriginDraw + node, life).between(Nanos{0}, std::chrono::hours(1))) {}
 
+  void put_forward(Nanos span) { origin_ += span; }
   [[nodiscard]] Nanos local(Nanos bus) const { return origin_ + bus + gained(bus); }
 
   // The first bus time at which this clock shows `reading` or more.

@@ -8,6 +8,8 @@ namespace {
 
 enum Draw : std::uint64_t { kStreamKey = 0x7261'6666'6963, kPhase, kGap, kJitter };
 
+constexpr double kPeriodsInAnEpoch = 1 << 16;
+
 // Exponential with mean 1, by von Neumann's method: std::log may differ in its last bit between machines.
 double exponential(vehicle::Random random) {
   for (int whole = 0;; ++whole) {
@@ -30,6 +32,7 @@ ReleaseSchedule::ReleaseSchedule(const vehicle::Stream& stream, StreamId id, std
     : stream_(&stream), key_(vehicle::Random(seed, kStreamKey, id).next()) {
   nominal_ = stream.offset.value_or(Nanos(vehicle::Random(key_, kPhase).below(stream.period.count())));
   next_ = jittered();
+  if (stream.min_gap) epoch_end_ = epoch();
 }
 
 Nanos ReleaseSchedule::gap(std::uint64_t index) const {
@@ -41,7 +44,19 @@ Nanos ReleaseSchedule::jittered() const {
   return nominal_ + vehicle::Random(key_, kJitter, index_).between(Nanos{0}, stream_->jitter);
 }
 
-void ReleaseSchedule::advance_declared() { nominal_ += gap(index_++); }
+Nanos ReleaseSchedule::epoch() const { return scaled(stream_->period, kPeriodsInAnEpoch); }
+
+void ReleaseSchedule::begin_epoch(std::int64_t number) {
+  index_ = static_cast<std::uint64_t>(number) << 32;
+  nominal_ = number * epoch() + gap(index_++);
+  epoch_end_ = (number + 1) * epoch();
+}
+
+void ReleaseSchedule::advance_declared() {
+  nominal_ += gap(index_++);
+  if (nominal_ >= epoch_end_) [[unlikely]]
+    begin_epoch(epoch_end_ / epoch());
+}
 
 void ReleaseSchedule::advance() {
   if (factor_ != 1) {
@@ -58,6 +73,9 @@ void ReleaseSchedule::skip_to(Nanos time) {
     const auto periods = std::max<std::int64_t>(0, (time - stream_->jitter - nominal_) / stream_->period - 1);
     index_ += periods;
     nominal_ += periods * stream_->period;
+  } else if (factor_ == 1 && time - stream_->jitter >= epoch_end_) {
+    begin_epoch((time - stream_->jitter) / epoch());
+    next_ = jittered();
   }
   while (next_ < time) advance();
 }

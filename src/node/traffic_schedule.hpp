@@ -23,6 +23,9 @@ class ReleaseSchedule {
  private:
   [[nodiscard]] Nanos gap(std::uint64_t index) const;
   [[nodiscard]] Nanos jittered() const;
+  // A sporadic stream starts afresh in each, so that a node that starts late need not draw every earlier gap.
+  [[nodiscard]] Nanos epoch() const;
+  void begin_epoch(std::int64_t number);
   void advance_declared();
 
   const vehicle::Stream* stream_;
@@ -30,6 +33,7 @@ class ReleaseSchedule {
   std::uint64_t index_ = 0;  // of the declared release at `nominal_`
   Nanos nominal_{};          // before jitter
   Nanos next_{};
+  Nanos epoch_end_ = Nanos::max();
   double factor_ = 1;
   std::uint64_t surge_index_ = 0;
 };

@@ -78,7 +78,8 @@ class ChunkReader {
   Columns columns();
   // Where that chunk ends.
   [[nodiscard]] std::uintmax_t offset() const { return offset_; }
-  // Its first column.
+  [[nodiscard]] const std::string& name() const { return name_; }
+  // That chunk's first column.
   std::string_view text();
 
  private:

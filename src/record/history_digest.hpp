@@ -31,6 +31,12 @@ class HistoryDigest final : public Observer {
     sum_ += hash(micros(fault.at), micros(fault.until), fault.kind, fault.node, fault.buses, fault.side,
                  fault.frames, fault.disk);
   }
+  void on_segment(const SegmentLine& line) override {
+    sum_ += hash(micros(line.at), line.kind, line.segment);
+    if (line.kind == SegmentLine::Kind::fault) on_fault(line.fault);
+    if (line.kind == SegmentLine::Kind::frame)
+      sum_ += hash(micros(line.at), line.frame.id, std::bit_cast<std::uint64_t>(line.frame.data));
+  }
 
  private:
   static constexpr std::uint64_t kOdd = 0x9E3779B97F4A7C15;

@@ -51,4 +51,13 @@ class Observer {
   virtual void on_end(const RunEnd& /*end*/) {}
 };
 
+// For an observer that follows faults: ends all that it knows of, and tells it of those that are in force.
+inline void restate_faults(const Checkpoint& checkpoint, Observer& observer) {
+  observer.on_fault({.at = checkpoint.at, .kind = FaultKind::resume});
+  for (Fault fault : checkpoint.faults) {
+    fault.at = checkpoint.at;
+    observer.on_fault(fault);
+  }
+}
+
 }  // namespace kestrel::record

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 
 #include "record/run_json.hpp"
@@ -11,6 +12,18 @@ namespace kestrel::record {
 
 std::filesystem::path volume_file(const std::filesystem::path& directory, Volume volume) {
   return directory / kVolumeFolder / fmt::format("{:08}.kr", volume);
+}
+
+std::set<Volume> volumes_in(const std::filesystem::path& directory) {
+  std::set<Volume> volumes;
+  std::error_code missing;
+  for (const auto& file : std::filesystem::directory_iterator(directory / kVolumeFolder, missing)) {
+    const std::string name = file.path().filename();
+    Volume volume = 0;
+    std::from_chars(name.data(), name.data() + name.size(), volume);
+    if (file.path() == volume_file(directory, volume)) volumes.insert(volume);
+  }
+  return volumes;
 }
 
 std::string to_text(std::span<const Gap> gaps) {

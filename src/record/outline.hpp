@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "record/chunk_file.hpp"
 #include "record/run.hpp"
@@ -12,6 +13,8 @@ namespace kestrel::record {
 // The newest volume is kRecordFile, and the others are in this folder beside it.
 inline constexpr const char* kVolumeFolder = "record.d";
 std::filesystem::path volume_file(const std::filesystem::path& directory, Volume volume);
+// Those that have such a file.
+std::set<Volume> volumes_in(const std::filesystem::path& directory);
 
 // One start or resume of the run.
 struct Start {

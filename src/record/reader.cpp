@@ -39,10 +39,20 @@ std::filesystem::path record_in(const std::filesystem::path& directory) {
                                         directory.string(), vehicles.begin()->string()));
 }
 
+// A copy that was cut short may end before the checkpoint does. The record then ends with the volume before.
+ChunkReader newest_volume(const std::filesystem::path& directory) {
+  ChunkReader newest(record_in(directory));
+  ChunkReader chunks = newest;
+  if (const auto first = chunks.next(); first && (first->kind != ChunkKind::outline || chunks.next()))
+    return newest;
+  const std::set<Volume> older = volumes_in(directory);
+  return older.empty() ? newest : ChunkReader(volume_file(directory, *older.rbegin()));
+}
+
 }  // namespace
 
 Reader::Reader(const std::filesystem::path& directory)
-    : directory_(directory), newest_(record_in(directory)) {
+    : directory_(directory), newest_(newest_volume(directory)) {
   ChunkReader chunks = newest_;
   const auto take = [&](const ChunkHeader& header) {
     outline_.add(header.kind, header.to, Outline::needs_text(header.kind) ? chunks.text() : "");

@@ -60,6 +60,8 @@ class Reader {
   [[nodiscard]] const std::vector<Gap>& gaps() const { return outline_.gaps; }
   [[nodiscard]] std::vector<Gap> gaps_between(Nanos from, Nanos to) const;
   [[nodiscard]] Extent extent() const;
+  // False if that was cut short so early that an older volume stands in for it.
+  [[nodiscard]] bool ends_in_record_file() const { return newest_.name() == kRecordFile; }
   // The latest time up to `at` from which a replay misses nothing of how things stood.
   [[nodiscard]] Nanos checkpoint_before(Nanos at) const;
   void replay(Observer& observer, const Selection& selection = {}) const;

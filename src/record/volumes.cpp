@@ -1,7 +1,5 @@
 #include "record/volumes.hpp"
 
-#include <charconv>
-
 #include "record/state.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -11,6 +9,8 @@ namespace fs = std::filesystem;
 
 Volumes::Volumes(fs::path directory, const std::optional<Reader>& earlier)
     : directory_(std::move(directory)) {
+  if (earlier && !earlier->ends_in_record_file())
+    fs::rename(volume_file(directory_, earlier->extent().volume), directory_ / kRecordFile);
   newest_.emplace(directory_ / kRecordFile, earlier ? earlier->extent().bytes : 0);
   if (!earlier) return;
   outline_ = earlier->outline();
@@ -84,12 +84,8 @@ std::vector<Volume> Volumes::choose_what_goes(Nanos now, const Keeping& keeping)
 }
 
 void Volumes::remove_strays() const {
-  std::error_code missing;
-  for (const fs::path& file : fs::directory_iterator(directory_ / kVolumeFolder, missing)) {
-    const std::string name = file.filename();
-    Volume volume = 0;
-    std::from_chars(name.data(), name.data() + name.size(), volume);
-    if (file == volume_file(directory_, volume) && outline_.kept_from(volume) != volume) fs::remove(file);
+  for (const Volume volume : volumes_in(directory_)) {
+    if (outline_.kept_from(volume) != volume) fs::remove(volume_file(directory_, volume));
   }
 }
 

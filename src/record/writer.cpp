@@ -34,6 +34,7 @@ struct Carried final : Observer {
     lives.on_fault(fault);
     digest.on_fault(fault);
   }
+  void on_segment(const SegmentLine& line) override { digest.on_segment(line); }
 
   LifeCounter lives;
   HistoryDigest digest;
@@ -154,7 +155,10 @@ void Writer::on_fault(const Fault& fault) {
 
 void Writer::on_holding(const Holding& holding) { state_->history.put(state_->history_columns, holding); }
 
-void Writer::on_segment(const SegmentLine& line) { state_->history.put(state_->history_columns, line); }
+void Writer::on_segment(const SegmentLine& line) {
+  state_->carried.on_segment(line);
+  state_->history.put(state_->history_columns, line);
+}
 
 void Writer::on_attempts(std::span<const Attempt> attempts) {
   constexpr std::size_t kAhead = 4;

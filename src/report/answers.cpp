@@ -67,12 +67,15 @@ class Answers {
   // Only the checker knows which nodes were correct, so it goes through the run again to time the messages.
   std::vector<Moment> finish() && {
     verify::Checker checker(reader_.info());
+    Nanos first = kNever;
     Nanos last{};
     for (const Moment& moment : moments_) {
-      if (moment.message) checker.watch(moment.message->stream, moment.message->n);
       last = std::max(last, moment.to);
+      if (!moment.message) continue;
+      checker.watch(moment.message->stream, moment.message->n);
+      first = std::min(first, moment.at);
     }
-    reader_.replay(checker, {.to = last + kLongestWait});
+    reader_.replay(checker, {.from = reader_.checkpoint_before(first), .to = last + kLongestWait});
     for (const verify::TimedMessage& timed : checker.finish({}).watched) {
       for (Moment& moment : moments_) {
         if (!moment.message || std::tie(moment.message->stream, moment.message->n, moment.at) !=
@@ -102,8 +105,9 @@ class Answers {
     std::vector<Submit> found = find_numbered(reader_, stream, n.value_or(slowest.n));
     std::erase_if(found, [&](const Submit& submit) { return !n && submit.event.at != slowest.submitted; });
     if (!found.empty()) return found;
-    throw InputError(fmt::format("--why: {} #{} was never submitted", vehicle_.streams[stream].name,
-                                 n.value_or(slowest.n)));
+    throw InputError(fmt::format(
+        "--why: {} #{} {}", vehicle_.streams[stream].name, n.value_or(slowest.n),
+        reader_.gaps().empty() ? "was never submitted" : "is not in what --keep has left of the record"));
   }
 
   // It stands as undelivered until the checker has timed it.

@@ -131,7 +131,7 @@ function latencyLane(name, deadline, { step, worst }) {
   } };
 }
 
-function loadLane(bus, { step, permille }) {
+function loadLane(bus, { from, step, permille }) {
   const height = 52;
   return { height, paint(chart, top) {
     chart.label(`bus ${"ab"[bus]} load`, top + 21);
@@ -142,8 +142,8 @@ function loadLane(bus, { step, permille }) {
       permille[bus].forEach((series, use) => {
         const rise = Math.min(((height - 8) * series[index]) / 1000, base - top - 8);
         if (rise <= 0) return;
-        chart.box(index * step, (index + 1) * step + chart.pixel, (base -= rise), rise, USES[USE_NAMES[use]],
-          () => `${words(USE_NAMES[use])}: ${percent(series[index] / 1000)}\nfrom ${instant(index * step)}`);
+        chart.box(from + index * step, from + (index + 1) * step + chart.pixel, (base -= rise), rise, USES[USE_NAMES[use]],
+          () => `${words(USE_NAMES[use])}: ${percent(series[index] / 1000)}\nfrom ${instant(from + index * step)}`);
       });
     });
   } };
@@ -210,7 +210,10 @@ function showTimeline(chart, { summary, detail }) {
     ...nodeLanes(detail, detail.faults.filter(fault => !onBus(fault))),
   ];
   const height = lanes.reduce((sum, lane) => sum + lane.height, 0);
-  chart.show({ first: 0, last: summary.simulated_s * 1e6, height, paint() {
+  chart.show({ first: detail.from, last: detail.to, height, paint() {
+    for (const gap of summary.dropped) {
+      chart.box(gap.from_s * 1e6, gap.to_s * 1e6, 0, height, COLOUR.grid, () => "Dropped by --keep: only the delivery times are left");
+    }
     for (const [from, to, cause] of detail.beyond) {
       chart.box(from, to, 0, height, COLOUR.beyond, () => `Beyond the bound for ${ms(to - from)}:\n${cause}`);
     }

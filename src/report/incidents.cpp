@@ -39,6 +39,18 @@ void Incidents::leave(NodeSet nodes, Nanos at) {
   present_ &= ~nodes;
 }
 
+// What was open is known to have lasted only as far as the record went.
+void Incidents::on_checkpoint(const record::Checkpoint& checkpoint) {
+  for (const std::size_t index : std::exchange(in_force_, {}))
+    faults[index].until = std::min(faults[index].until, reached_);
+  for (const std::size_t open : std::exchange(open_, {})) {
+    if (open != 0) absences[open - 1].to = reached_;
+  }
+  for (const record::Fault& fault : checkpoint.faults) on_fault(fault);
+  present_ = checkpoint.vehicle->all_nodes() & ~checkpoint.vehicle->retired_nodes();
+  leave(~checkpoint.view, checkpoint.at);
+}
+
 void Incidents::on_event(const record::Event& event) {
   if (event.kind == record::EventKind::excluded) leave(only(event.node), event.at);
 }

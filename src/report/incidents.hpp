@@ -19,6 +19,8 @@ class Incidents final : public record::Observer {
   // A page with room for more moments has room for more of these too.
   explicit Incidents(std::size_t moments) : most_(100 * moments) {}
 
+  void on_checkpoint(const record::Checkpoint& checkpoint) override;
+  void on_progress(Nanos at) override { reached_ = at; }
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;
   void on_fault(const record::Fault& fault) override;
@@ -35,6 +37,7 @@ class Incidents final : public record::Observer {
   std::size_t most_;
   std::size_t omissions_ = 0;
   std::vector<std::size_t> in_force_;  // places in `faults`
+  Nanos reached_{};
   NodeSet present_ = 0;
   std::array<std::size_t, kMaxNodes> open_{};  // each node's open absence, plus one
 };

@@ -42,8 +42,10 @@ function showBreaches({ promises, program_failures: failures }) {
     ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), failure.text)));
 }
 
-function showGaps({ not_judged: gaps, silent_streams: silent = [] }) {
+function showGaps({ not_judged: gaps, silent_streams: silent = [], dropped = [] }) {
   const remarks = [gaps.length && `Not judged: ${gaps.join("; ")}.`,
+    dropped.length && `The verdict covers the whole run, but --keep has dropped ${
+      dropped.reduce((sum, gap) => sum + gap.to_s - gap.from_s, 0).toFixed(3)} s of its frames, faults and signals.`,
     !data.capture && silent.length && `Never sent by their programs: ${silent.join(", ")}.`].filter(Boolean);
   byId("gaps").hidden = !remarks.length;
   byId("gaps").replaceChildren(...remarks.map(remark => element("p", {}, remark)));

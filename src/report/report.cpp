@@ -55,23 +55,21 @@ Json data_of_runs(const fs::path& directory, const Wishes& wishes) {
   const std::vector<fs::path> folders = runs_in(directory);
   if (folders.size() > 1 && !wishes.why.empty())
     throw vehicle::InputError("--why needs the folder of one vehicle");
-  std::vector<CheckedRun> runs;
-  runs.reserve(folders.size());
-  for (const fs::path& folder : folders) runs.emplace_back(folder);
-
-  std::vector<const CheckedRun*> detailed;
-  detailed.reserve(runs.size());
-  for (const CheckedRun& run : runs) detailed.push_back(&run);
-  std::ranges::stable_sort(detailed, std::greater{}, [](const CheckedRun* run) {
-    return std::pair(run->verdict.violations(), run->verdict.latency.front().worst);
-  });
-  detailed.resize(std::min(detailed.size(), kMostDetailed));
-
   Json data{{"runs", Json::array()}, {"designs", Json::array()}};
+  // By their places. Only the worst are held, since each has its record open.
+  std::map<std::size_t, CheckedRun> detailed;
+  for (std::size_t place = 0; const fs::path& folder : folders) {
+    data["runs"].push_back(outline_of(detailed.try_emplace(place++, folder, wishes).first->second));
+    if (detailed.size() <= kMostDetailed) continue;
+    detailed.erase(std::ranges::min_element(detailed, {}, [&](const auto& one) {
+      const verify::Verdict& verdict = one.second.verdict;
+      return std::tuple(verdict.violations(), verdict.latency.front().worst, folders.size() - one.first);
+    }));
+  }
+
   std::vector<const record::RunInfo*> designed;
-  for (const CheckedRun& run : runs) {
-    Json& entry = data["runs"].emplace_back(outline_of(run));
-    if (std::ranges::count(detailed, &run) == 0) continue;
+  for (const auto& [place, run] : detailed) {
+    Json& entry = data["runs"][place];
     entry["detail"] = detail_of(run, wishes, detailed.size());
     const record::RunInfo& info = run.reader.info();
     const auto known = std::ranges::find_if(designed, [&](const record::RunInfo* other) {

@@ -14,7 +14,7 @@ namespace kestrel::report {
 struct Wishes {
   std::vector<std::string> why;   // see Question
   std::vector<std::string> plot;  // see quantities_named; by default, as many as fit
-  Nanos from{};                   // the stretch to plot
+  Nanos from{};                   // the stretch to show
   Nanos to = kNever;
 };
 

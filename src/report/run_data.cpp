@@ -30,8 +30,9 @@ Json indexes(NodeSet nodes) {
 // One pass over the attempts gives the load over time and the frames of every moment.
 class WireWatcher final : public record::Observer {
  public:
-  WireWatcher(const record::RunInfo& info, Nanos length, const std::vector<Moment>& moments)
+  WireWatcher(const record::RunInfo& info, Nanos from, Nanos length, const std::vector<Moment>& moments)
       : moments_(moments),
+        from_(from),
         step_(std::max(length / kLoadSteps, 2000 * info.vehicle.bit_time())),
         busy_(static_cast<std::size_t>(length / step_)),
         frames_(moments.size(), Json::array()),
@@ -40,8 +41,8 @@ class WireWatcher final : public record::Observer {
   void on_attempts(std::span<const record::Attempt> attempts) override {
     if (attempts.empty()) return;
     for (const record::Attempt& attempt : attempts) {
-      const auto index = static_cast<std::size_t>(attempt.start / step_);
-      if (index < busy_.size())
+      const auto index = static_cast<std::size_t>((attempt.start - from_) / step_);
+      if (attempt.start >= from_ && index < busy_.size())
         busy_[index][attempt.bus][verify::use_of(attempt)] += attempt.end - attempt.start;
     }
     const Nanos first = std::ranges::min(attempts, {}, &record::Attempt::start).start;
@@ -65,7 +66,8 @@ class WireWatcher final : public record::Observer {
         for (const auto& step : busy_) series.push_back((1000 * step[bus][use] + step_ / 2) / step_);
       }
     }
-    return {{"step", static_cast<double>(step_.count()) / 1000}, {"permille", permille}};
+    return {
+        {"from", micros(from_)}, {"step", static_cast<double>(step_.count()) / 1000}, {"permille", permille}};
   }
   [[nodiscard]] const Json& frames(std::size_t moment) const { return frames_[moment]; }
   // Only of a moment that is about a message.
@@ -93,6 +95,7 @@ class WireWatcher final : public record::Observer {
   }
 
   const std::vector<Moment>& moments_;
+  Nanos from_;
   Nanos step_;
   std::vector<verify::ByBusAndUse<Nanos>> busy_;
   std::vector<Json> frames_;
@@ -132,6 +135,13 @@ void add_incidents(Json& detail, const Incidents& incidents, Nanos end) {
   detail["shortened"] = incidents.shortened;
 }
 
+// Of what the page shows: the wish, or else where a record begins whose start has been dropped.
+Nanos start_of(const CheckedRun& run, const Wishes& wishes) {
+  const std::vector<record::Gap> gaps = run.reader.gaps_between(wishes.from, wishes.from + Nanos{1});
+  const bool moves = !gaps.empty() && gaps.front().to < wishes.to;
+  return std::min(moves ? gaps.front().to : wishes.from, run.verdict.end.at);
+}
+
 Json plots_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
   const vehicle::Vehicle& vehicle = run.reader.info().vehicle;
   const Nanos end = run.verdict.end.at;
@@ -144,7 +154,7 @@ Json plots_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
   quantities.resize(quantities.size() - left_out);
   const std::size_t steps =
       std::min(kMostStepsOfACurve, kMostStepsOfAllCurves / (runs * quantities.size() + 1));
-  Grid grid{std::min(wishes.from, end), std::min(wishes.to, end + Nanos{1})};
+  Grid grid{start_of(run, wishes), std::min(wishes.to, end + Nanos{1})};
   grid.step = (grid.to - grid.from) / static_cast<int>(steps) + Nanos{1};
   Plotter plotter(run.folder, vehicle, std::move(quantities), grid);
   if (plotter.needs_history())
@@ -158,10 +168,14 @@ Json plots_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
 
 }  // namespace
 
-CheckedRun::CheckedRun(const std::filesystem::path& directory) : folder(directory), reader(directory) {
-  verify::Checker checker(reader.info());
-  reader.replay(checker);
-  verdict = checker.finish(store::gathered_log(directory, reader.info()));
+CheckedRun::CheckedRun(const std::filesystem::path& directory, const Wishes& wishes)
+    : folder(directory), reader(directory) {
+  // For a window of a long run, the verdict is taken from the newest checkpoint, and the disks are not read.
+  const bool quick = (wishes.from > Nanos{0} || wishes.to < kNever) && reader.extent().volume > 0;
+  verify::Checker checker(reader.info(), quick ? 0 : store::log_start(directory, reader.info().vehicle));
+  reader.replay(checker, {.from = quick ? reader.checkpoint_before(kNever) : kLongAgo});
+  verdict = checker.finish(quick ? verify::RecoveredLog{} : store::gathered_log(directory, reader.info()));
+  verdict.dropped = reader.gaps();
 }
 
 Json outline_of(const CheckedRun& run) {
@@ -173,14 +187,29 @@ Json outline_of(const CheckedRun& run) {
 Json detail_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
   const std::size_t most_moments = kMostMoments / runs;
   const record::RunInfo& info = run.reader.info();
-  Incidents incidents(most_moments);
-  run.reader.replay(incidents, {.attempts = false});
+  const Nanos from = start_of(run, wishes);
+  const Nanos to = std::min(wishes.to, run.verdict.end.at);
   std::vector<Moment> moments = answer(parse_questions(wishes.why, info.vehicle), run.reader, run.verdict);
   const std::size_t asked = moments.size();
-  std::ranges::move(choose_moments(info.vehicle, run.verdict, incidents.faults, most_moments),
-                    std::back_inserter(moments));
-  WireWatcher wire(info, run.verdict.end.at, moments);
-  run.reader.replay(wire, {.history = false});
+  // A question may be about another time.
+  Nanos first = from;
+  Nanos last = to;
+  for (const Moment& moment : moments) {
+    first = std::min(first, moment.from);
+    last = std::max(last, moment.to);
+  }
+  first = run.reader.checkpoint_before(first);
+  Incidents incidents(most_moments);
+  run.reader.replay(incidents, {.attempts = false, .from = first, .to = last});
+  for (Moment& moment : choose_moments(info.vehicle, run.verdict, incidents.faults, most_moments)) {
+    const bool dropped = !run.reader.gaps_between(moment.from, moment.to).empty();
+    if (!dropped && moment.from >= first && moment.to >= from && moment.at <= to) {
+      last = std::max(last, moment.to);
+      moments.push_back(std::move(moment));
+    }
+  }
+  WireWatcher wire(info, from, to - from, moments);
+  run.reader.replay(wire, {.history = false, .from = first, .to = last});
 
   Json detail{{"nodes", names_of(info.vehicle.nodes)},
               {"streams", names_of(info.vehicle.streams)},
@@ -189,6 +218,8 @@ Json detail_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
               {"load", wire.load()},
               {"plots", plots_of(run, wishes, runs)},
               {"asked", asked},
+              {"from", micros(from)},
+              {"to", micros(to)},
               {"beyond", Json::array()},
               {"seen", Json::array()},
               {"moments", Json::array()}};

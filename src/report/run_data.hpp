@@ -9,7 +9,7 @@
 namespace kestrel::report {
 
 struct CheckedRun {
-  explicit CheckedRun(const std::filesystem::path& directory);
+  CheckedRun(const std::filesystem::path& directory, const Wishes& wishes);
 
   std::filesystem::path folder;
   record::Reader reader;

@@ -67,8 +67,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   std::vector<std::pair<fs::path, store::Reach>> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);
-    highest[node] = store::require_kin(disk, info.lineage);
-    const store::Kinship kinship = store::kinship_of(disk, info.lineage);
+    const auto [kinship, last] = store::require_kin(disk, info.lineage);
+    highest[node] = last;
     if (kinship == store::Kinship::unmarked) parts.add(disk, info.vehicle);
     if (kinship == store::Kinship::blank) return;
     const store::Reach reach = store::reach_of(disk);

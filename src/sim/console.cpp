@@ -88,7 +88,7 @@ Json Console::status(bool stopped) const {
               {"accepted", so_far.tally.accepted},
               {"refused", so_far.tally.refused},
               {"violations", so_far.violations()},
-              {"gauges", Gauges(vehicle, standing, so_far, lag_).describe(vehicle)},
+              {"gauges", Gauges(vehicle, standing, so_far, lag_, worst_lag_).describe(vehicle)},
               {"faults", Json::array()}};
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     report["bus_state"][kBusNames[bus]] = name_of(standing.health.buses[bus]);
@@ -139,7 +139,7 @@ void Console::publish(Progress& progress, Nanos elapsed, bool stopped) {
   Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
   const verify::Verdict& so_far = checker_.so_far();
   if (stopped || elapsed >= gauges_due_) {
-    progress.gauges.store({job_.vehicle, standing, so_far, lag_});
+    progress.gauges.store({job_.vehicle, standing, so_far, lag_, worst_lag_});
     gauges_due_ = elapsed + kGaugePeriod;
   }
   progress.elapsed_ns = elapsed.count();

@@ -34,7 +34,10 @@ class Console {
   void answer_while_held(Hold hold);
   // What a fleet's `status` and progress line show of this vehicle. It asks no node.
   void publish(Progress& progress, Nanos elapsed, bool stopped = false);
-  void set_lag(Nanos lag) { lag_ = lag; }
+  void set_lag(Nanos lag) {
+    lag_ = lag;
+    worst_lag_ = std::max(worst_lag_, lag);
+  }
 
  private:
   [[nodiscard]] nlohmann::ordered_json status(bool stopped) const;
@@ -48,6 +51,7 @@ class Console {
   const Vitals& vitals_;
   verify::Checker& checker_;
   Nanos lag_{};
+  Nanos worst_lag_{};
   Nanos gauges_due_ = kLongAgo;
 };
 

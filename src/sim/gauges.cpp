@@ -7,8 +7,9 @@
 namespace kestrel::sim {
 
 Gauges::Gauges(const vehicle::Vehicle& vehicle, const Standing& standing, const verify::Verdict& so_far,
-               Nanos behind)
+               Nanos behind, Nanos most_behind)
     : lag(behind),
+      worst_lag(most_behind),
       tally(so_far.tally),
       buses(standing.health.buses),
       load(standing.load),
@@ -30,6 +31,7 @@ Gauges::Gauges(const vehicle::Vehicle& vehicle, const Standing& standing, const 
 nlohmann::json Gauges::describe(const vehicle::Vehicle& vehicle) const {
   const auto micros = [](Nanos time) { return std::chrono::ceil<std::chrono::microseconds>(time).count(); };
   nlohmann::json described{{"lag_s", Seconds(lag).count()},
+                           {"worst_lag_s", Seconds(worst_lag).count()},
                            {"submitted", tally.submitted},
                            {"accepted", tally.accepted},
                            {"refused", tally.refused},

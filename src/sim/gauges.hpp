@@ -27,11 +27,12 @@ struct Gauges {
 
   Gauges() = default;
   Gauges(const vehicle::Vehicle& vehicle, const Standing& standing, const verify::Verdict& so_far,
-         Nanos behind);
+         Nanos behind, Nanos most_behind);
   // With the names that summary.json has for the same figures.
   [[nodiscard]] nlohmann::json describe(const vehicle::Vehicle& vehicle) const;
 
   Nanos lag{};  // behind the wall clock
+  Nanos worst_lag{};
   verify::Tally tally;
   std::array<BusState, kBusCount> buses{};
   std::array<double, kBusCount> load{};

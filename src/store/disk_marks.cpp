@@ -48,12 +48,26 @@ DiskMark read_mark_file(const fs::path& path) {
   }
 }
 
-std::vector<fs::path> used_segments(const fs::path& disk) {
-  std::vector<fs::path> segments;
+bool is_used_segment(const fs::path& file) {
   std::error_code unreadable;
-  for (const fs::directory_entry& file : fs::directory_iterator(disk, unreadable)) {
-    if (file.path().extension() == ".klog" && file.file_size(unreadable) > 0 && !unreadable)
-      segments.push_back(file.path());
+  return file.extension() == ".klog" && file_size(file, unreadable) > 0 && !unreadable;
+}
+
+// Those whose labels are looked at. A backup that is unpacked over a disk replaces a stretch of its segments,
+// so of a long log its ends and an even sample will do.
+std::vector<fs::path> used_segments(const fs::path& disk) {
+  constexpr std::size_t kSample = 256;
+  std::vector<disk::SegmentId> ids;
+  try {
+    ids = disk::segments_in(disk);
+  } catch (const disk::ReadError&) {
+    return {};
+  }
+  std::vector<fs::path> segments;
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (index >= kSample && index + kSample < ids.size() && index % (ids.size() / kSample) != 0) continue;
+    if (fs::path file = disk::segment_file(disk, ids[index]); is_used_segment(file))
+      segments.push_back(std::move(file));
   }
   return segments;
 }
@@ -79,7 +93,7 @@ DiskMark read_mark(const fs::path& disk) {
 
 record::Position end_of(const fs::path& disk) {
   if (is_blank(disk)) return 0;
-  const auto highest = disk::DiskLog(disk::file_medium(disk), {.read_only = true})
+  const auto highest = disk::DiskLog(disk::file_medium(disk), {.read_only = true, .trusts_catalogues = true})
                            .held_below(std::numeric_limits<record::Position>::max());
   return highest ? highest->end : 0;
 }
@@ -91,6 +105,14 @@ bool served_last_part(const fs::path& disk, const DiskMark& mark) {
   } catch (const std::runtime_error&) {
     return true;  // whoever reads it meets the same error
   }
+}
+
+record::Lineage parts_served(const fs::path& disk, DiskMark mark) {
+  if (is_blank(disk)) return {};
+  // A launcher marks its disks for a resume that the bus may yet refuse, and then no record has that part.
+  if (mark.lineage.size() > 1 && !served_last_part(disk, mark))
+    mark.lineage.resize(mark.adopted ? 0 : mark.lineage.size() - 1);
+  return mark.lineage;
 }
 
 // Nothing if the record is missing or damaged, since the disks can be read without it.
@@ -146,7 +168,10 @@ bool is_mark(const fs::path& file) {
   return file.native().ends_with(kMarkFile) && !read_mark_file(file).lineage.empty();
 }
 
-bool is_blank(const fs::path& disk) { return used_segments(disk).empty(); }
+bool is_blank(const fs::path& disk) {
+  std::error_code unreadable;
+  return std::ranges::none_of(fs::directory_iterator(disk, unreadable), is_used_segment);
+}
 
 void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_served) {
   if (is_marked(disk, lineage)) return;
@@ -183,25 +208,20 @@ bool has_stray_segment(const fs::path& disk) {
          });
 }
 
-record::Lineage lineage_of(const fs::path& disk) {
-  if (is_blank(disk)) return {};
-  DiskMark mark = read_mark(disk);
-  // A launcher marks its disks for a resume that the bus may yet refuse, and then no record has that part.
-  if (mark.lineage.size() > 1 && !served_last_part(disk, mark))
-    mark.lineage.resize(mark.adopted ? 0 : mark.lineage.size() - 1);
-  return mark.lineage;
-}
+record::Lineage lineage_of(const fs::path& disk) { return parts_served(disk, read_mark(disk)); }
 
 record::Lineage proven_lineage_of(const fs::path& disk) {
-  return read_mark(disk).doubted ? record::Lineage() : lineage_of(disk);
+  const DiskMark mark = read_mark(disk);
+  return mark.doubted ? record::Lineage() : parts_served(disk, mark);
 }
 
 Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
   if (is_blank(disk)) return Kinship::blank;
-  const record::Lineage served = lineage_of(disk);
+  const DiskMark mark = read_mark(disk);
+  const record::Lineage served = parts_served(disk, mark);
   if (served.empty()) return Kinship::unmarked;
   const auto [its, ours] = std::ranges::mismatch(served, lineage);
-  if (its == served.end()) return read_mark(disk).doubted ? Kinship::unmarked : Kinship::own;
+  if (its == served.end()) return mark.doubted ? Kinship::unmarked : Kinship::own;
   return ours == lineage.end() ? Kinship::later : Kinship::foreign;
 }
 
@@ -210,7 +230,7 @@ std::optional<record::Position> highest_on(const fs::path& disk) {
   return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
-std::optional<record::Position> require_kin(const fs::path& disk, const record::Lineage& lineage) {
+Kin require_kin(const fs::path& disk, const record::Lineage& lineage) {
   const Kinship kinship = kinship_of(disk, lineage);
   if (kinship == Kinship::foreign && lineage_of(disk) == kMixed)
     throw vehicle::InputError(fmt::format("{} {}", disk.string(), kIsMixed));
@@ -225,7 +245,7 @@ std::optional<record::Position> require_kin(const fs::path& disk, const record::
         "unpacked over this folder, unpack it into an empty one",
         disk.string()));
   }
-  return highest_on(disk);
+  return {kinship, highest_on(disk)};
 }
 
 std::vector<fs::path> disks_in(const fs::path& run) {

@@ -35,9 +35,12 @@ record::Lineage proven_lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
 // Throws disk::VersionError.
 std::optional<record::Position> highest_on(const std::filesystem::path& disk);
-// Throws vehicle::InputError if it is later or foreign, and disk::VersionError. Gives its highest position.
-std::optional<record::Position> require_kin(const std::filesystem::path& disk,
-                                            const record::Lineage& lineage);
+struct Kin {
+  Kinship kinship;
+  std::optional<record::Position> highest;
+};
+// Throws vehicle::InputError if it is later or foreign, and disk::VersionError.
+Kin require_kin(const std::filesystem::path& disk, const record::Lineage& lineage);
 
 // Those in a run's folder, rising.
 std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);

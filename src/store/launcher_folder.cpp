@@ -132,7 +132,7 @@ std::string stock_of(const fs::path& folder) {
       for (const fs::path& disk : disks_in(home)) {
         try {
           const record::Lineage served = proven_lineage_of(disk);
-          const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk));
+          const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk)).highest;
           const std::string log = log_of(place, disk);
           if (is_blank(disk)) continue;
           stock[log].emplace(

@@ -51,7 +51,7 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
 }
 
 Reach reach_of(const std::filesystem::path& disk) {
-  const disk::DiskLog log(disk::file_medium(disk), {.read_only = true});
+  const disk::DiskLog log(disk::file_medium(disk), {.read_only = true, .trusts_catalogues = true});
   Reach reach{.retained_from = log.retained_from(), .date_s = log.date().count()};
   for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
     const std::optional<record::Position> latest = log.latest(stream);

@@ -24,13 +24,7 @@ class Follower final : public record::Observer {
     look(fault.at);
   }
 
-  void on_checkpoint(const record::Checkpoint& checkpoint) override {
-    on_fault({.at = checkpoint.at, .kind = record::FaultKind::resume});  // which ends all that came before
-    for (record::Fault fault : checkpoint.faults) {
-      fault.at = checkpoint.at;
-      on_fault(fault);
-    }
-  }
+  void on_checkpoint(const record::Checkpoint& checkpoint) override { restate_faults(checkpoint, *this); }
 
   void advance(Nanos to) {
     while (next_change_ < to) look(next_change_);

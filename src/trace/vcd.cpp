@@ -28,6 +28,7 @@ void add_span(TimeSorter& sorter, char code, Nanos from, Nanos to) {
 // A dead bus has no attempts, so it is drawn from the faults.
 class Outages final : public record::Observer {
  public:
+  void on_checkpoint(const record::Checkpoint& checkpoint) override { restate_faults(checkpoint, *this); }
   void on_fault(const record::Fault& fault) override {
     if (fault.kind == vehicle::FaultKind::bus_down) outages_.push_back(fault);
     const bool run_resumed = fault.kind == vehicle::FaultKind::resume && fault.node == kNoNode;
@@ -166,7 +167,7 @@ void write_vcd(const record::Reader& run, const Window& window, std::FILE* out) 
   VcdWriter writer(run.info().vehicle, window.buses, out);
   TimeSorter sorter;
   Outages outages;
-  run.replay(outages, {.attempts = false, .to = window.to});
+  run.replay(outages, {.attempts = false, .from = run.checkpoint_before(window.from), .to = window.to});
   outages.draw({window.from, std::min(window.to, run.extent().to), window.buses}, sorter);
   sorter.play(run, window, std::bind_front(&VcdWriter::describe, &writer),
               std::bind_front(&VcdWriter::write, &writer));

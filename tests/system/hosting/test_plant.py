@@ -270,3 +270,11 @@ def test_the_vote_masks_one_stuck_imu_and_not_two(kestrel, root, environment, tm
     (tmp_path / "two.toml").write_text(one + one.partition("duration_s = 3")[2].replace("imu-b", "imu-c"))
     kestrel("run", example / "vehicle.toml", tmp_path / "two.toml", "--out", out, env=environment, status=1)
     assert failures(out) == [("plant", "assertion")]
+
+
+def test_keep_bounds_the_log_too(tank, tmp_path):
+    tank(options=["--duration", 3.5, "--keep", 1])
+    (gap,) = json.loads((tmp_path / "run/summary.json").read_text())["dropped"]
+    times = [round(1000 * row["time_s"]) for row in plant_log(tmp_path / "run")]
+    assert times == list(range(times[0], times[-1] + 1)) and times[-1] >= 3499
+    assert times[0] == pytest.approx(1000 * gap["to_s"], abs=1)

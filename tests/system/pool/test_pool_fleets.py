@@ -103,6 +103,13 @@ def without_wall_times(value):
     return list(map(without_wall_times, value)) if isinstance(value, list) else value
 
 
+def test_keep_bounds_a_pooled_vehicle(make_pool, six, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=1)
+    pool.submit("fleet", six, "--vehicles", 1, "--duration", 3.3, "--keep", 1, "--out", "pooled").wait(0)
+    assert "--keep dropped 0.000 to" in pool.kestrel("check", "pooled/vehicle-001").stdout
+
+
 def test_a_fleet_leaves_the_folder_that_one_machine_would(make_pool, root, six, tmp_path):
     pool = make_pool()
     pool.servers[0].start(cores=2)

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from preload import preload
 from running import Running, eventually
-from runs import json_lines, summary_of
+from runs import json_lines, page_data, summary_of
 from stored import changed, files_in, unmark, with_checking_camera
 
 # Something of each kind is in force, or waiting to be judged, at some checkpoint.
@@ -22,6 +22,7 @@ fault = [
 {kind="crash", node="fc-c", disk="empty", restart_after_ms=50, at_ms=3700},
 {kind="surge", class="bulk", factor=2, for_ms=400, at_ms=5900},
 {kind="split", bus="both", side=["camera"], for_ms=2200, at_ms=6300},
+{kind="bus_down", bus="b", for_ms=2300, at_ms=6100},
 ]"""
 # Past the stated limits, so that positions are used again.
 BREACH = '{kind="power_cycle", disk="empty", nodes=["fc-a", "fc-b", "fc-c"], for_ms=10, at_ms=300}'
@@ -64,16 +65,33 @@ def test_what_is_left_reads_as_in_the_whole_record(kestrel, both, faults):
     (gap,) = summary_of(kept)["dropped"]
     assert gap["from_s"] == 0 and 6 <= gap["to_s"] <= 8
     assert len(list(kept.glob("record.d/*"))) <= 2 and not (whole / "record.d").exists()
-    for command in ["history"], ["export"], ["export", "--delivered"]:
+    for command in ["history"], ["export"], ["export", "--delivered"], ["export", "--format", "vcd"]:
         left = kestrel(*command, kept)
         assert f"no longer has 0.000 to {gap['to_s']:.3f} s" in left.stderr
-        window = ["--from-ms", 8100, "--to-ms", 8700]
+        window = ["--from-ms", 8100, "--to-ms", 8600]
         ours = kestrel(*command, kept, *window)
         assert ours.stdout == kestrel(*command, whole, *window).stdout != "" == ours.stderr
-        assert ours.stdout in left.stdout
+        assert ours.stdout[5000:-5000] in left.stdout and len(ours.stdout) > 20_000
     assert kestrel("history", kept).stdout == kestrel("history", whole, "--from-ms", gap["to_s"] * 1e3).stdout
     assert kestrel("log", kept).stdout == kestrel("log", whole).stdout
     assert "--keep dropped 0.000 to" in kestrel("check", kept).stdout
+
+
+def test_a_report_has_the_whole_verdict_and_shows_what_is_left(kestrel, both, faults):
+    whole, kept = both(faults, "--duration", 5)
+    (run,) = page_data(kestrel, kept)["runs"]
+    assert run["summary"]["promises"] == summary_of(whole)["promises"]
+    assert run["detail"]["from"] == pytest.approx(run["summary"]["dropped"][0]["to_s"] * 1e6, abs=1)
+    assert all(moment["frames"] for moment in run["detail"]["moments"]) and run["detail"]["moments"]
+    assert run["detail"]["faults"][0][:3] == [0, -1, "noise"]
+    assert "--keep has left" in kestrel("report", kept, "--why", "imu.rates#99999", status=2).stderr
+
+
+def test_gateways_are_judged_alike(kestrel, both, root):
+    crash = '{kind="crash", node="gw-a", restart_after_ms=200, at_ms=950}'
+    kestrel(
+        "diff", *both("--duration", 3.4, "--inject", crash, vehicle=root / "tests/system/devices/pair.toml")
+    )
 
 
 def test_a_replay_brings_back_what_was_dropped(kestrel, both, faults, tmp_path):
@@ -186,6 +204,16 @@ def test_an_older_volume_that_is_harmed_is_refused(kestrel, six, tmp_path, harm)
     assert json_lines(kestrel("history", tmp_path / "run", "--from-ms", 3150).stdout)
     kestrel("run", six, "--duration", 3, "--in-process", *KEEP, "--resume", "--out", tmp_path / "run")
     kestrel("check", tmp_path / "run")
+
+
+@pytest.mark.parametrize("size", [100, 20_000])
+def test_a_copy_that_ends_inside_a_checkpoint_goes_on_from_the_volume_before(kestrel, six, tmp_path, size):
+    run = ["run", six, "--duration", 2.3, "--in-process", *KEEP, "--out", tmp_path]
+    kestrel(*run)
+    os.truncate(tmp_path / "record.kr", size)
+    assert 2 <= checked(kestrel, tmp_path)["simulated_s"] < 2.3
+    kestrel(*run, "--resume")
+    assert verdict(checked(kestrel, tmp_path)) == verdict(summary_of(tmp_path))
 
 
 def test_a_new_run_sets_every_volume_aside(kestrel, six, tmp_path):

@@ -177,6 +177,7 @@ def test_a_late_rig_is_turned_away_while_its_disk_is_of_the_future(kestrel, bina
     run = tmp_path / "run"
     vehicle.write_text(VEHICLE.replace("period_ms = 10,", "period_ms = 1000,"))
     kestrel("run", vehicle, "--duration", 200, "--in-process", "--out", run)
+    (run / "record.d/00000000.kr").replace(run / "record.kr")  # as it was copied in the first minute
     keep_a_quarter_of_the_record(run)
     (tmp_path / "rig").mkdir()
     (run / "disks").rename(tmp_path / "rig/disks")

@@ -1,0 +1,145 @@
+#include "sim/footprint.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "record/writer.hpp"
+#include "sim/in_memory.hpp"
+#include "verify/checker.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr int kTrialBits = 500'000;
+constexpr Nanos kDay = std::chrono::days(1);
+// Fitted to the records of the shipped vehicles. See journal/bounded-records.md.
+constexpr double kRecordedForAPayloadByte = 1.9;
+constexpr double kRecordedForAMessage = 3;
+constexpr double kRecordedForAFrame = 8.5;
+constexpr double kCheckpointBytes = 250e3;
+// No record and log together come near this for each bit time.
+constexpr double kMostBytesForABit = 4;
+// See docs/disk.md. Each sync writes a block, and a disk drops only whole segments.
+constexpr double kEntryTagBytes = 2;
+constexpr double kBlockHeaderBytes = 40;
+constexpr double kBytesPastRetention = 2 << 20;
+
+struct FrameCounter final : record::Observer {
+  void on_attempts(std::span<const record::Attempt> attempts) override {
+    frames += std::ranges::count(attempts, 0, &record::Attempt::bus);
+  }
+  std::int64_t frames = 0;
+};
+
+std::string size_text(double bytes) {
+  constexpr std::array kUnits{"kB", "MB", "GB", "TB"};
+  std::size_t unit = 0;
+  for (bytes /= 1000; bytes >= 999.5 && unit + 1 < kUnits.size(); bytes /= 1000) ++unit;
+  return fmt::format("{:.{}f} {}", bytes, bytes < 9.95 ? 1 : 0, kUnits[unit]);
+}
+
+std::string time_text(Seconds time) {
+  if (time < std::chrono::minutes(10)) return fmt::format("{:.0f} s", std::ceil(time.count()));
+  return fmt::format("{:.1f} hours", std::ceil(time.count() / 360) / 10);
+}
+
+}  // namespace
+
+Footprint::Footprint(const vehicle::Vehicle& vehicle, const std::string& protocol)
+    : disks_(verify::keeps_log(protocol) ? std::popcount(vehicle.computers()) : 0),
+      retention_(vehicle.hardware.disk_retention.value_or(kNever)) {
+  Job job{.vehicle = vehicle, .scenario = {}, .protocol = protocol};
+  job.scenario.duration = kTrialBits * vehicle.bit_time();
+  for (vehicle::Node& node : job.vehicle.nodes) node.program.clear();
+  FrameCounter counter;
+  const verify::Verdict trial =
+      run_in_memory(job, {.observers = {&counter}, .make_application = {}, .invariants = false});
+
+  double messages = 0;
+  double payload = 0;
+  for (const vehicle::Stream& stream : vehicle.streams) {
+    const double rate = stream.retired ? 0 : stream.burst / Seconds(stream.period).count();
+    messages += rate;
+    payload += rate * stream.bytes;
+  }
+  const double frames = static_cast<double>(counter.frames) / Seconds(trial.end.at).count();
+  record_bytes_ =
+      kRecordedForAPayloadByte * payload + kRecordedForAMessage * messages + kRecordedForAFrame * frames;
+  if (disks_ == 0) return;
+  const double syncs = static_cast<double>(trial.end.counters.at("syncs")) / Seconds(trial.end.at).count();
+  log_bytes_ = payload + kEntryTagBytes * messages + kBlockHeaderBytes * std::min(messages, syncs / disks_);
+
+  const double spare = 1 - std::reduce(trial.load[0].begin(), trial.load[0].end());
+  if (spare < 0.005) return;
+  seconds_to_copy_ = vehicle.application_load() / spare;
+  if (!vehicle.hardware.is_stock()) return;
+  // At most one frame goes in two reactions.
+  const double data_frames = std::max(messages, payload / sizeof(can::Bytes));
+  seconds_to_copy_ =
+      std::max(*seconds_to_copy_, data_frames * 2 * Seconds(vehicle.hardware.reaction).count());
+}
+
+double Footprint::log_bytes_after(Nanos duration) const {
+  return std::min(log_bytes_ * Seconds(duration).count(),
+                  log_bytes_ * Seconds(retention_).count() + kBytesPastRetention);
+}
+
+double Footprint::bytes_after(Nanos duration, Nanos keep, int disks) const {
+  const Nanos volume = record::volume_length(keep);
+  const Nanos kept = std::min(duration, keep + 2 * volume);
+  const std::int64_t checkpoints = kept / volume;
+  return record_bytes_ * Seconds(kept).count() + kCheckpointBytes * static_cast<double>(checkpoints) +
+         disks * log_bytes_after(duration);
+}
+
+std::optional<Seconds> Footprint::refill_after(Nanos duration) const {
+  if (!seconds_to_copy_) return std::nullopt;
+  return Seconds(1) + 1.25 * *seconds_to_copy_ * Seconds(duration);
+}
+
+std::string Footprint::text() const {
+  std::string text =
+      fmt::format("A day of running takes about {} of disk", size_text(bytes_after(kDay, kNever, disks_)));
+  if (disks_ == 0) return text + " for the record, unless --keep bounds it.\n";
+  text += fmt::format(": {} for the record, unless --keep bounds it, and {} for each computer's log.\n",
+                      size_text(bytes_after(kDay, kNever, 0)), size_text(log_bytes_after(kDay)));
+  const std::optional<Seconds> refill = refill_after(retention_ == kNever ? kDay : retention_);
+  if (!refill) return text + "The bus has next to no time to spare for refilling a replaced disk.\n";
+  return text + fmt::format("A replaced disk is refilled within about {} {}.\n", time_text(*refill),
+                            retention_ == kNever
+                                ? "for each day of log, unless disk_retention_s bounds the log"
+                                : "once the log has grown to disk_retention_s");
+}
+
+nlohmann::ordered_json Footprint::json() const {
+  const Nanos log = retention_ == kNever ? kDay : retention_;
+  const std::optional<Seconds> refill = refill_after(log);
+  return {{"day_bytes", std::llround(bytes_after(kDay, kNever, disks_))},
+          {"day_record_bytes", std::llround(bytes_after(kDay, kNever, 0))},
+          {"day_log_bytes", std::llround(log_bytes_after(kDay))},
+          {"refill_s", refill ? nlohmann::ordered_json(std::ceil(refill->count())) : nullptr},
+          {"refill_of_s", Seconds(log).count()}};
+}
+
+void warn_if_too_large(const Job& job, Nanos keep, int runs, int disks, const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::path place = absolute(folder, error);
+  while (place.has_relative_path() && !exists(place, error)) place = place.parent_path();
+  const std::filesystem::space_info space = std::filesystem::space(place, error);
+  if (error || space.capacity == 0) return;
+  const auto free = static_cast<double>(space.available);
+  const Nanos duration = job.scenario.duration;
+  // Most runs are far too short to need an estimate.
+  if (runs * kMostBytesForABit * (Seconds(duration) / job.vehicle.bit_time()) < free) return;
+  const double needed = runs * Footprint(job.vehicle, job.protocol).bytes_after(duration, keep, disks);
+  if (needed <= free) return;
+  fmt::print(
+      stderr,
+      "kestrel: this run will not fit on its disk: it needs about {}, and {} has {} free; --keep bounds "
+      "the record, and disk_retention_s the logs\n",
+      size_text(needed), place.string(), size_text(free));
+}
+
+}  // namespace kestrel::sim

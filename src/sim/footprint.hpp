@@ -1,0 +1,39 @@
+// Estimates the room that a run takes on disk, and how long a replaced disk takes to refill.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+
+#include "sim/simulation.hpp"
+
+namespace kestrel::sim {
+
+// For a run without faults, with random payloads and with every stream at its declared rate.
+class Footprint {
+ public:
+  // It simulates a moment, since the analysis knows the protocol's own frames only at their worst.
+  Footprint(const vehicle::Vehicle& vehicle, const std::string& protocol);
+
+  // Of the record, and the logs of so many computers.
+  [[nodiscard]] double bytes_after(Nanos duration, Nanos keep, int disks) const;
+  // What a day costs.
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] nlohmann::ordered_json json() const;
+
+ private:
+  [[nodiscard]] double log_bytes_after(Nanos duration) const;
+  // What Recovery promises for the log of a run that long. Nothing if the bus has no time to spare.
+  [[nodiscard]] std::optional<Seconds> refill_after(Nanos duration) const;
+
+  int disks_;
+  Nanos retention_;
+  // Each for a second of bus time.
+  double record_bytes_ = 0;
+  double log_bytes_ = 0;
+  std::optional<double> seconds_to_copy_;
+};
+
+// Says so on standard error if so many runs of that job, with so many disks each, will not fit there.
+void warn_if_too_large(const Job& job, Nanos keep, int runs, int disks, const std::filesystem::path& folder);
+
+}  // namespace kestrel::sim

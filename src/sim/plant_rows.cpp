@@ -1,0 +1,38 @@
+#include "sim/plant_rows.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <fstream>
+
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+// A heading has no time, and stays.
+bool is_dropped(std::string_view row, std::span<const record::Gap> gaps) {
+  double seconds = 0;
+  if (std::from_chars(row.begin(), row.end(), seconds).ec != std::errc{}) return false;
+  const auto at = std::chrono::round<Nanos>(Seconds(seconds));
+  const auto gap = std::ranges::upper_bound(gaps, at, {}, &record::Gap::to);
+  return gap != gaps.end() && gap->from <= at;
+}
+
+}  // namespace
+
+bool PlantRows::drop(std::span<const record::Gap> gaps) {
+  if (gaps.empty() || gaps.back().to - dropped_to_ <= keep_ / 2) return false;
+  dropped_to_ = gaps.back().to;
+  const std::filesystem::path draft = file_.string() + ".new";
+  std::ifstream rows(file_);
+  std::ofstream kept(draft);
+  for (std::string row; std::getline(rows, row);) {
+    if (!is_dropped(row, gaps)) kept << row << '\n';
+  }
+  if (!rows.eof() || !kept.flush()) return false;  // the next try may find room
+  vehicle::sync_to_disk(draft);
+  std::filesystem::rename(draft, file_);
+  return true;
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,23 @@
+// Keeps the plant's log to the times that the record still has.
+#pragma once
+
+#include <filesystem>
+
+#include "record/run.hpp"
+
+namespace kestrel::sim {
+
+class PlantRows {
+ public:
+  PlantRows(std::filesystem::path file, Nanos keep) : file_(std::move(file)), keep_(keep) {}
+
+  // True if it has replaced the file. That copies all that stays, so it waits until much can go.
+  bool drop(std::span<const record::Gap> gaps);
+
+ private:
+  std::filesystem::path file_;
+  Nanos keep_;
+  Nanos dropped_to_{};
+};
+
+}  // namespace kestrel::sim
