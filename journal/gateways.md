@@ -33,3 +33,10 @@ The standby hears every frame, and nothing of a removed node is delivered after 
 ## Cost in the simulator
 
 The engine puts a node's turn off until the next arbitration of the main buses. A gateway's command to its segment cannot wait for that, or the history would depend on when turns are given. So a vehicle with a segment puts turns off only for the reaction time.
+
+| 20 s in one process, on one core of a busy machine | processor time |
+| --- | --- |
+| Two segments with six streams | 0.5 s |
+| 60 devices with 240 streams, 2,400 readings a second | 1.5 s |
+
+Vehicles without segments gave identical results in 847 compared runs. 15 s of Kestrel-9 took a median of 1.145 s before and 1.151 s after, over 20 alternating runs. On a Cortex-M4 the gateway is about 3.3 kB.

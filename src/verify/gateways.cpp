@@ -126,6 +126,7 @@ void Gateways::on_fault(const record::Fault& fault) {
     }
     if (fault.node != post.node) continue;
     post.leaving |= fault.kind == leave;
+    if (fault.kind == restart) post.died_at = kLongAgo;  // all of the boot is one instant
     if (fault.kind != pause && fault.kind != babble) continue;
     post.stalled_until = std::max(post.stalled_until, fault.until == kNever ? fault.at : fault.until);
     for (Command& command : post.commands) command.optional = true;

@@ -78,6 +78,9 @@ void Gateways::check_attempt(Post& post, const record::SegmentLine& line, Nanos 
   post.neglected = {};
   const Nanos leeway = slack(segment_of(post).command_timeout);
   std::deque<Command>& commands = post.commands;
+  // An attempt that began while its link was down shows only from when that came back, and fails.
+  if (line.kind == record::SegmentLine::Kind::error)
+    start -= can::Waveform::kBits * segment_of(post).bit_time();
   const auto own = std::ranges::find_if(commands, [&](const Command& command) {
     return command.frame == line.frame && start <= std::max(command.off_at, post.stalled_until) + leeway;
   });

@@ -266,3 +266,8 @@ def test_status_shows_injected_faults_on_segments(kestrel, binary, tmp_path):
         kestrel("inject", folder, "repair")
         eventually(lambda: "segment" not in kestrel("status", folder).stdout, "their end")
         run.interrupt()
+
+
+def test_a_gateway_that_restarts_during_the_boot_is_active(fly):
+    history = fly('kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = 20')
+    assert len(delivered(history, "battery.charge")) == 50

@@ -1,5 +1,6 @@
 """Declaring segments by hand, and from a DBC file."""
 
+import re
 import tomllib
 
 import pytest
@@ -105,3 +106,13 @@ def test_import_can_put_every_node_on_a_segment(imported):
     assert [node["name"] for node in vehicle["node"] if "segment" in node] == ["Wheel", "Tracker", "Radio"]
     assert "has no node Weel" in imported("--plain", "Weel", status=2)[1]
     assert "need --segment" in imported("--gateways", "Obc", status=2)[1]
+
+
+def test_the_manuals_vehicle_and_faults_run_as_they_are_printed(root, simulate, tmp_path):
+    vehicle, faults = re.findall(r"```toml\n(.*?)```", (root / "docs/devices.md").read_text(), re.DOTALL)
+    (tmp_path / "sat.toml").write_text(vehicle)
+    (tmp_path / "faults.toml").write_text(faults)
+    calm = simulate(tmp_path / "sat.toml", "--duration", 1)
+    assert [one["crossed"] for one in calm["crossings"]] == [100, 100]
+    faulty = simulate(tmp_path / "sat.toml", tmp_path / "faults.toml", "--duration", 1)
+    assert faulty["crossings"][1]["crossed"] == 0

@@ -204,7 +204,9 @@ def test_a_new_user_goes_from_a_closed_loop_to_a_design_review(kestrel, root, bi
 
 
 def test_the_manuals_plant_runs_as_it_is_printed(kestrel, root, heater, environment, tmp_path):
-    table, program, force = re.findall(r"```\w+\n(.*?)```", (root / "docs/plant.md").read_text(), re.DOTALL)
+    table, program, force, *_ = re.findall(
+        r"```\w+\n(.*?)```", (root / "docs/plant.md").read_text(), re.DOTALL
+    )
     vehicle = heater('def on_start(self): self.node.actuate("valve", 1)')
     vehicle.write_text(vehicle.read_text() + table)
     (tmp_path / "tank.py").write_text(program)
