@@ -20,9 +20,8 @@ class AgreedOrder final : public Deliveries {
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
   void on_fault(const record::Fault& fault) override { limits_.on_fault(fault); }
-  void on_holding(const record::Holding& holding) override { durability_.on_holding(holding); }
   void carry_over(const vehicle::Vehicle& earlier) override { timeliness_.chains().carry_over(earlier); }
-  [[nodiscard]] const BlockDigests& accepted() const { return durability_.accepted(); }
+  Durability& durability() { return durability_; }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
   void end_part(bool finished) override;

@@ -14,7 +14,6 @@ class Deliveries {
   virtual void on_delivery(const record::Delivery& delivery) = 0;
   virtual void on_outcome(const record::Event& /*event*/, Message& /*message*/) {}
   virtual void on_fault(const record::Fault& /*fault*/) {}
-  virtual void on_holding(const record::Holding& /*holding*/) {}
   // It has been loaded from a checkpoint that was made under that vehicle.
   virtual void carry_over(const vehicle::Vehicle& /*earlier*/) {}
   // The node has started again or reported `excluded`.

@@ -8,11 +8,49 @@ Durability::Durability(CheckContext& context)
       delivered_(accepted_),
       young_(context.vehicle.hardware.disk_retention.value_or(Nanos{0})) {}
 
+void Durability::on_inventory(const Ranges& unheld) {
+  const Nanos now = context_->situation.now();
+  const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
+  const auto promised = retention ? young_.first_from(now - *retention) : record::Position{0};
+  std::map<record::Position, Loss> losses;
+  for (const auto& [first, end] : unheld) {
+    for (const auto& [start, known] : losses_) {
+      if (start < end && first < known.end)
+        losses[std::max(start, first)] = {std::min(end, known.end), known.at};
+    }
+    if (!promised || *promised >= end) continue;
+    // What is new of it lies between those.
+    for (record::Position next = std::max(first, *promised); next < end;) {
+      const auto later = losses.upper_bound(next);
+      if (later != losses.begin() && next < std::prev(later)->second.end) {
+        next = std::prev(later)->second.end;
+      } else {
+        losses[next] = {later == losses.end() ? end : later->first, now};
+        context_->verdict.breach_times.add(now);
+      }
+    }
+  }
+  losses_ = std::move(losses);
+}
+
 // A limit is on its disk only after the next sync, so the disks may be a limit or two behind. What they drop
 // too soon is remembered, and counts as lost.
-void Durability::on_holding(const record::Holding& holding) {
-  if (holding.kind != record::Holding::Kind::dropped) return;
-  drops_.push_back(std::min(holding.end, young_.first_from(Nanos::min()).value_or(0)));
+void Durability::on_dropped(record::Position limit, const Ranges& unheld) {
+  BlockDigests::Discrepancy lost;
+  Nanos lost_at = kNever;
+  for (; !losses_.empty() && losses_.begin()->first < limit; losses_.erase(losses_.begin())) {
+    const auto& [first, loss] = *losses_.begin();
+    for (record::Position position = first; position < loss.end; ++position) {
+      const auto later = unheld.upper_bound(position);
+      if (later == unheld.begin() || position >= std::prev(later)->second || !accepted_.holds(position))
+        continue;
+      if (lost.count++ == 0) lost.first = position;
+      lost_at = std::min(lost_at, loss.at);
+    }
+  }
+  report(Promise::durability, "lost", lost, "the disks lack the message that was accepted", lost_at);
+
+  drops_.push_back(std::min(limit, young_.first_from(Nanos::min()).value_or(0)));
   if (std::ssize(drops_) <= 2L * std::popcount(context_->vehicle.computers())) return;
   for (BlockDigests* digests : {&accepted_, &delivered_}) digests->forget_before(std::ranges::min(drops_));
   drops_.pop_front();
@@ -37,12 +75,14 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
 }
 
 void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
-                        const char* what) {
+                        const char* what, Nanos at) {
   if (found.count == 0) return;
-  context_->breach(promise, check, context_->situation.now(), [&]() -> CheckContext::Description {
-    return {fmt::format("{} {} position {}{}", what, found.exact ? "at" : "in the block from", found.first,
-                        found.count > 1 ? fmt::format(", and at {} more", found.count - 1) : "")};
-  });
+  context_->breach(
+      promise, check, std::min(at, context_->situation.now()), [&]() -> CheckContext::Description {
+        return {fmt::format("{} {} position {}{}", what, found.exact ? "at" : "in the block from",
+                            found.first,
+                            found.count > 1 ? fmt::format(", and at {} more", found.count - 1) : "")};
+      });
 }
 
 record::Position Durability::first_promised(const RecoveredLog& log) const {

@@ -185,12 +185,15 @@ void Reading::end_part(Nanos at) {
 }
 
 void Reading::on_holding(const record::Holding& holding) {
+  if (!keeps_log_) return;
+  Durability& durability = dynamic_cast<AgreedOrder&>(*deliveries_).durability();
+  if (holding.kind == record::Holding::Kind::dropped) durability.on_dropped(holding.end, refill_.unheld());
   refill_.on_holding(holding);
-  deliveries_->on_holding(holding);
+  if (holding.kind == record::Holding::Kind::inventory) durability.on_inventory(refill_.unheld());
 }
 
 const BlockDigests& Reading::accepted() const {
-  return dynamic_cast<const AgreedOrder&>(*deliveries_).accepted();
+  return dynamic_cast<AgreedOrder&>(*deliveries_).durability().accepted();
 }
 
 void Reading::on_attempts(std::span<const record::Attempt> attempts) {

@@ -23,6 +23,8 @@ class Refill {
   // Call whenever the situation has changed, and at next_due().
   void update();
   [[nodiscard]] Nanos next_due() const { return next_due_; }
+  // What leads up to an accepted message, and is on no computer: from each first position to its end.
+  [[nodiscard]] std::map<record::Position, record::Position> unheld() const;
 
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,

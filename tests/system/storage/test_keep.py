@@ -163,6 +163,18 @@ def test_a_retention_limit_leaves_nothing_unjudged(both, six, tmp_path):
     assert summary_of(kept)["not_judged"] == []
 
 
+@pytest.mark.parametrize("seconds", [[24], [4, 20]])
+def test_a_loss_outlasts_the_retention_limit(kestrel, six, tmp_path, seconds):
+    vehicle = changed(six, tmp_path / "v.toml", "[bound]", "[hardware]\ndisk_retention_s = 1\n[bound]")
+    loss = '{kind="power_cycle", disk="old", nodes=["fc-a", "fc-b", "fc-c"], for_ms=5, at_ms=900}'
+    run = ["run", vehicle, "--in-process", "--keep", 8, "--out", tmp_path / "run", "--duration"]
+    for duration, options in zip(seconds, [["--inject", loss], ["--resume"]]):
+        kestrel(*run, duration, *options, status=1)
+    summary = checked(kestrel, tmp_path / "run", status=1)
+    (lost,) = [one for one in summary["promises"]["durability"]["first"] if one["check"] == "lost"]
+    assert lost["t"] < 1e6 < 1e6 * summary["dropped"][0]["from_s"]
+
+
 def test_a_resume_may_change_the_vehicle(both, six, tmp_path):
     both("--duration", 3.2, "--inject", '{kind="surge", class="bulk", factor=2, at_ms=900}')
     vehicle = changed(six, tmp_path / "v.toml", "control = 10", "control = 10\nmedium = 20")
