@@ -13,12 +13,7 @@ namespace {
 using vehicle::InputError;
 
 std::string contents_text(const vehicle::Stream& stream, ByteSpan payload) {
-  std::vector<std::string> values;
-  for (const auto [signal, raw] : decode_raw(stream.signals, payload)) {
-    values.push_back(fmt::format("{} = {}{}{}", signal->name, signal->text_of(raw),
-                                 signal->unit.empty() ? "" : " ", signal->unit));
-  }
-  if (!values.empty()) return fmt::to_string(fmt::join(values, ", "));
+  if (std::string values = signals_text(stream.signals, payload); !values.empty()) return values;
   return payload.empty() ? "no bytes" : fmt::format("the bytes {:02x}", fmt::join(payload, ""));
 }
 
@@ -102,7 +97,7 @@ class Answers {
 
   [[nodiscard]] std::vector<Submit> submits(StreamId stream, std::optional<std::uint64_t> n,
                                             const verify::TimedMessage& slowest) const {
-    std::vector<Submit> found = find_numbered(reader_, stream, n.value_or(slowest.n));
+    std::vector<Submit> found = find_numbered(reader_, n ? stream : slowest.stream, n.value_or(slowest.n));
     std::erase_if(found, [&](const Submit& submit) { return !n && submit.event.at != slowest.submitted; });
     if (!found.empty()) return found;
     throw InputError(fmt::format(
