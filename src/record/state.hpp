@@ -52,7 +52,8 @@ class StateSaver {
       Json::array_t items;
       items.reserve(value.size());
       for (const auto& item : value) items.push_back(save(item));
-      return items;
+      if (items.size() < kPackedFrom) return items;
+      return Json::binary(Json::to_cbor(std::move(items)));
     } else {
       Json members;
       auto visit = [&](const char* names, const auto&... each) { members = row(number_of(names), each...); };
@@ -66,6 +67,9 @@ class StateSaver {
   [[nodiscard]] std::vector<std::uint8_t> bytes(Json root) const;
 
  private:
+  // A list so long is stored as a string of CBOR at once, since as a tree it takes eight times the memory.
+  static constexpr std::size_t kPackedFrom = 64;
+
   Json row(const auto&... values) {
     Json::array_t items;
     items.reserve(sizeof...(values));
@@ -124,6 +128,7 @@ class StateLoader {
 
   template <class Items>
   void load_items(const Json& from, Items& items) {
+    if (from.is_binary()) return load_items(Json::from_cbor(from.get_binary()), items);
     if constexpr (requires { items.clear(); }) items.clear();
     for (std::size_t index = 0; index < from.size(); ++index) {
       const Json& item = from.at(index);
