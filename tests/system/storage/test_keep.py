@@ -257,3 +257,15 @@ def test_a_run_that_is_killed_as_it_drops_still_opens(kestrel, binary, six, tmp_
     kestrel(*arguments, "--resume")
     assert verdict(checked(kestrel, run)) == verdict(summary_of(run))
     assert len(list(run.glob("record.d/*"))) <= 2
+
+
+def test_a_stored_checkpoint_keeps_its_meaning(kestrel, root, tmp_path):
+    """`bounded/` is as the first build with --keep left it, and must never be made afresh."""
+    stored = shutil.copytree(root / "tests/system/storage/bounded", tmp_path / "stored")
+    then, now = summary_of(stored / "run"), checked(kestrel, stored / "run", status=1)
+    for key in "submitted", "accepted", "views", "latency_us", "dropped":
+        assert now[key] == then[key], key
+    resume = ["--duration", 0.1, "--in-process", "--resume", "--out", stored / "run"]
+    kestrel("run", stored / "vehicle.toml", *resume, status=1)
+    for summary in now, summary_of(stored / "run"):
+        assert summary["promises"]["order"]["breaches"] == then["promises"]["order"]["breaches"] > 0
