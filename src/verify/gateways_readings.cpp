@@ -44,10 +44,12 @@ void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const r
   };
   const Nanos gap = stream.min_gap.value_or(stream.period);
   if (post.active_since == kNever) fail("reading-from-standby", "while it was not active");
-  // The gap is in vehicle time, which may leap after a stall, or after faults beyond the bound.
-  if (submit.at < lane.submitted_at + gap - slack(gap) &&
-      context_->situation.timely(lane.submitted_at, submit.at) &&
-      lane.submitted_at > post.stalled_until + context_->vehicle.hardware.deadline_recovery())
+  // The gap is in vehicle time, which may leap while the gateway or the group recovers from a fault.
+  const Situation& situation = context_->situation;
+  const Nanos calm_from =
+      std::max(lane.submitted_at - context_->vehicle.hardware.deadline_recovery(), Nanos{1});
+  if (submit.at < lane.submitted_at + gap - slack(gap) && situation.timely(lane.submitted_at, submit.at) &&
+      contains(situation.timeline().throughout(calm_from, submit.at).members(), post.node))
     fail("reading-too-soon", "within min_gap_ms of the last");
   const auto heard = std::ranges::find_if(lane.fresh, [&](const Heard& one) {
     return one.data == submit.data && submit.at < one.overtaken_at + kSameInstant;
