@@ -13,7 +13,7 @@ Its prototype, a polled pair of gateways on vcan, lost 5 or 6 of 441 frames each
 | --- | --- | --- |
 | Where does the logic live? | In an application that stands in front of the node's own, and shares its timer. Any node can then be a gateway, and firmware without one links none of it. | In `ApplicationHost`, which every node would pay for. As a node's whole application, which would rule out computers as gateways. |
 | Who is active? | The first in the view. | The one that has been in the view longest, which would need no handover at a return. A node that joins cannot tell whether the other joined in the same view, so that needs a change to the core or a stream of claims. |
-| Two senders for one stream | A hidden copy for the second gateway, which the host merges. The copy has the higher priority, so at a return the older readings go first. | Holding the first gateway back for a deadline. For a stream of 100 ms in a class of 1 s, that loses nine readings with no fault at all. |
+| Two senders for one stream | A hidden copy for the second gateway, which the host merges. The copy has the higher priority, so at a return the older readings usually go first. I had thought that only a fault in force could prevent that, but an outside check saw it in 2 of about 1,300 runs with none. | Holding the first gateway back for a deadline. For a stream of 100 ms in a class of 1 s, that loses nine readings with no fault at all. |
 | A fast device | The newest frame waits for `min_gap_ms`. | Dropping early frames needs no timer, but can lose the last state of a device that sends on change. |
 | Order of commands | One at a time, in the agreed order. | By identifier, which would swap "enable" and "set". |
 | Dropping retransmissions | With a `counter`, a frame that equals the last in every byte. | Comparing the counter's bits, which needs signals in firmware and drops real data if a counter sticks. |
