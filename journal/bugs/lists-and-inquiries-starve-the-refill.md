@@ -1,8 +1,8 @@
-# lists-and-inquiries-starve-the-refill (open)
+# lists-and-inquiries-starve-the-refill
 
 **Found by** an outside check (a model that did not write the code).
 
-**How it shows.** Disks are replaced 0.5 to 1.2 s apart, while a fault that repeats every 4 to 24 ms keeps removing nodes or restarting the group.
+**How it showed.** Disks are replaced 0.5 to 1.2 s apart, while a fault that repeats every 4 to 24 ms keeps removing nodes or restarting the group.
 Four inputs lose 7 to 486 accepted messages inside the stated limits. So do 3 of 300 fresh plans of that kind. Version 0.5.0 keeps the data in the first input below, and loses it in the rest.
 
 **Cause.** Pages have the lowest rank on the bus. Two things outrank them, and neither has a budget. One is the round of lists after each restart of the group.
@@ -20,7 +20,10 @@ The answers take 1,600 to 4,600 frames a second, and a frame could carry an entr
 
 **Tried.** Keeping rounds 300 ms apart while anything needs copying cured two of the four. It lost 4 of the 300 fresh plans, against 3, so it was dropped. It does not hold back inquiries, or a computer that has just restarted.
 
-**What would cure it.** While a loss is being made good, lists and inquiries must share a budget against the pages, as applications' fetches do. Outcomes would then come later in such runs.
-An inventory that leaves out what has not changed since the last would also shorten them.
+**Fix.** Answers have [a budget](../spare-time-budget.md), holders ask for pages while it is overdrawn, and holes are closed without a group, so that lists stay short.
+The first, second and fourth inputs now keep their data, with each of four seeds.
 
-**Tests.** `lists-starve-the-refill` and the other three in the table.
+**Still open.** A computer that restarts has forgotten the debt, and lists its disk once. Hellos, rinses and snapshots have no budget at all. With a restart every 4 to 45 ms, those can still take most of the spare time.
+`lists-starve-the-refill-of-six` restarts a computer every 17.5 ms, and loses 60 messages. The checker now puts that run past the limit of f lost disks, but three other seeds lose data inside it.
+
+**Tests.** The four in the table, `restarts-starve-the-refill`, and `Watching.AnswersGetAnEighthOfARefillsTime`.

@@ -9,6 +9,6 @@ In another run the damaged disk's computer died 118 ms after the flip, and four 
 
 **Fix.** A log that is still in its first segment is scrubbed after one sync for each 4 KiB. A long log already had 8 KiB a sync, which is faster than the bus can copy.
 
-**Still open.** The scrub is paced by syncs. A computer that writes nothing, as without a group, checks its disk only when it lists it, every 4 s.
+The scrub is paced by syncs, and a computer without a group made none. That lost five messages in a third run. After 200 ms without a group it now syncs at its usual pace, with nothing to write.
 
-**Tests.** `unscrubbed-flip-then-swap`, `unscrubbed-flip-then-crash` and `Scrub.ChecksAShortLogAfterEverySync`.
+**Tests.** `unscrubbed-flip-then-swap`, `unscrubbed-flip-then-crash`, `unscrubbed-flip-without-a-group` and `Scrub.ChecksAShortLogAfterEverySync`.

@@ -1,4 +1,4 @@
-# unsynced-tail-of-a-dead-computer-is-copied-last (open)
+# unsynced-tail-of-a-dead-computer-is-copied-last
 
 **Found by** an outside check (a model that did not write the code).
 
@@ -9,7 +9,8 @@ and then began at 0, with entries that had a second copy.
 
 **Could a protocol keep the data?** Yes. The twelve entries needed 3 ms, and 32 ms went on others.
 
-**What would cure it.** A computer that is removed should count as lacking all that it had not announced. If it was only paused, that overstates the need by about 30 ms of entries.
-`experiments/unfinished/unsynced-tail.patch` does so, and says what is left to do.
+**Fix.** A computer that is removed counts as lacking all that it had not announced.
+
+**Cost.** If it was only paused, that overstates the need by about 30 ms of entries.
 
 **Test.** `unsynced-tail-of-a-dead-computer`.

@@ -84,7 +84,7 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
 
 
 @pytest.mark.parametrize(
-    "plan", [pytest.param(one, marks=PAST_THE_LIMIT) if "last moment, as a " in one else one for one in PLANS]
+    "plan", [pytest.param(one, marks=PAST_THE_LIMIT) if "last moment, as " in one else one for one in PLANS]
 )
 def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, plan):
     """Or to any other that is not protected, while messages are scarce."""

@@ -47,6 +47,8 @@ class Frontier {
   [[nodiscard]] Position safe() const { return safe_; }
   // Every entry below it has been on some disk.
   [[nodiscard]] Position stored() const { return std::max(safe_, std::ranges::max(ends_)); }
+  // 0 if this node has heard none in this era.
+  [[nodiscard]] Position announced(Seat seat) const { return ends_[seat]; }
   [[nodiscard]] Position first() const { return first_; }
   [[nodiscard]] Range safe_range() const { return {first_, safe_}; }
   // No more is safe before so many more announcements.

@@ -1,0 +1,57 @@
+# A budget for what outranks a refill
+
+## The problem
+
+The [pulling refill](pulling-refill.md) still lost accepted messages inside the stated limits, in seven stored inputs. In four, a fault repeated every 4 to 24 ms.
+Traces showed 1,000 to 1,800 frames of lists and inventories in 400 ms, beside almost no pages. There were three causes, and each made the others worse.
+
+1. Nothing limited the answers, which outrank pages.
+2. A hole between two eras was closed only by an undisturbed round of a whole group. So lists grew to 26 frames, and then no longer covered the log.
+3. A computer that had restarted called for lists from position 0, so the later part of the log was never listed.
+
+## How designs were compared
+
+The hard set has eleven inputs that had lost data, with four seeds each. Its cells count runs that lose data inside the limits. The first rows used ten inputs and three seeds.
+One change of timing moves a count by about three, so only larger differences mean anything. Each row includes those above it, unless it says that it was dropped.
+
+| design | lose | of |
+| --- | --- | --- |
+| Before | 24 | 30 |
+| Servers hold back lists after 300 frames, and then get a quarter of the time | 22 | 30 |
+| Holes close without a group, and pages shrink only when one is cut short | 16 | 30 |
+| 150 frames and an eighth, and askers wait too, but lists are not held back | 10 | 30 |
+| Lists are held back again, and holders ask on behalf of computers that have no table | 12 | 40 |
+| Dropped: a computer copies as soon as it has its own list and one more | 14, against 10 | 40 |
+| Dropped: each round moves on to the next part of the log | 11, against 13 | 40 |
+| What was kept | 15, against 29 before | 44 |
+
+Two changes were measured alone. Keeping the pages that pass before a computer has a table hardly changed the count, but cut one input's losses from 852 messages to 61.
+Sending a scarce page before a rinse took slow software from 16 losses in 59 seeds to 4.
+
+## What was built
+
+`bus/budget.hpp` keeps two debts, one for applications' fetches and one for the stack's own answers. A refill's frames pay both. [The manual](../docs/disk.md#sharing-the-spare-time) gives the shares.
+The special rule that delayed a returning computer's mend is gone, since servers now hold mends back with the lists.
+
+## Wrong guesses
+
+- A smaller share for answers was expected to be the whole cure. By itself it cured almost nothing, since a computer that had restarted could not pull without lists.
+- Holding lists back without a limit let one rebooting computer use up the budget, while the others copied by stale tables. No list now waits over 150,000 bit times.
+- Every restarted computer at first called for lists at once. One that rebooted every 4 ms then filled the bus. It now waits for up to one sync's time.
+- Scarce pages at first went before rinses on every vehicle. On Kestrel-9 the new era then stalled for want of members, and two carries cost 45 ms. Only slow software does that now.
+- Moving to the next part of the log in each round made computers disagree on which part was being listed, and once call each other without end.
+
+## Results
+
+Six of the seven inputs now keep their data. So do seed 95314 of `experiments/refill/swaps.py`, and an input in which a disk was damaged while there was no group.
+Two of the six owe that partly to their seeds, so inputs with other seeds were added that still lose.
+
+**Fresh plans show no gain inside the limits.** Of 1,000 plans that swap every disk beside repeating faults, 4 lose data inside the limits before and 4 after, two of them the same. With those past the limits, it is 47 and 40.
+
+## What is left
+
+- Joiners have no part in the budget. In one fresh plan, a computer that rebooted every 10 ms took half of the spare time in snapshots. Rinses and hellos take a third of the bus when the group restarts every 45 ms.
+  Making them wait would trade Recovery's 200 ms for data, and has not been tried.
+- A computer that restarts more often than its disk can sync keeps nothing, whatever the protocol does. The promise still counts it as refilled.
+- `test_every_disk_is_replaced…[at the last moment, as the first computer flaps]` is past the limit of f lost disks, and now loses 233 messages. It had kept them with its own seed, but lost 174 to 436 with each of the next six.
+- On the station with only urgent and prompt messages, data is now released 22 ms sooner after a scarce stretch. Its backlog then fills the bus for the run's last 400 ms, where before it cleared in 50.
