@@ -48,6 +48,7 @@ void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Ti
   const auto at_least = [&](Nanos& time, int units) { time = std::max(time, units * unit); };
   t.lull = 3 * round_trip(vehicle);
   t.objection = 2 * round_trip(vehicle);
+  at_least(t.sync, 6);  // while a disk fails, each is announced
   at_least(t.confirm, 10);
   at_least(t.hello, 10);
   at_least(t.retry, 15);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "firmware/board.hpp"
+#include "firmware/fitted.hpp"
 #include "firmware/sleeper.hpp"
 #include "node/application_host.hpp"
 #include "protocol/core/memory.hpp"
@@ -46,8 +47,9 @@ bool fly(Board& board, const Boot& boot, node::Application& application, const p
          const vehicle::Vehicle& vehicle, std::span<std::byte> memory) {
   protocol::core::Arena arena(memory);
   Runner runner(boot, vehicle, application, arena);
-  struct Whole final : Stack {
-    using Stack::Stack;
+  using Base = Fitted<Stack>;
+  struct Whole final : Base {
+    using Base::Base;
   };
   Whole stack(plan, boot.self,
               {board.controllers(), runner, boot.store, boot.pulse, boot.entropy, boot.battery_offset,

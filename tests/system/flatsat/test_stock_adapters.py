@@ -2,6 +2,8 @@
 
 import json
 import re
+import subprocess
+import sys
 
 import pytest
 from known import known_breach
@@ -17,7 +19,7 @@ KNOWN = {
     "membership/correct-excluded": ["seed-12"],
     "no_silent_failure/needless-unknown": ["seed-12"],
     "order/needless-restart": ["seed-12"],
-    "membership/removal-time": ["seed-45"],
+    "membership/removal-time": ["seed-98"],
 }
 
 
@@ -71,6 +73,11 @@ def test_every_way_of_running_gives_one_history(kestrel, flatsat, faults, tmp_pa
     assert len(histories) == 1
 
 
+def test_the_firmware_acts_as_the_simulated_node_does(root, binary, flatsat):
+    command = [root / "port/measure.py", flatsat, "imu", "--faults", root / "port/calm.toml"]
+    subprocess.run([sys.executable, *command, "--build", binary.parent], check=True, timeout=300)
+
+
 @pytest.mark.parametrize(
     "line, cause",
     [
@@ -93,7 +100,7 @@ def test_the_adversary_stays_under_the_analysis(kestrel, changed):
         assert 0 < slowest <= bound
 
 
-@pytest.mark.known_failure("long bursts can exclude correct nodes, and restart the group")
+@pytest.mark.known_failure("an error can split the computers evenly while one is away")
 def test_random_faults_on_random_stock_vehicles(kestrel, tmp_path):
     options = "--seeds", 100, "--jobs", 1, "--examples", 0
     kestrel("campaign", "--stock", *options, "--out", tmp_path / "night", status=None)
