@@ -18,9 +18,11 @@ These are runs of `campaign --stock` that broke any promise, on seeds from 1, wh
 
 Without the sharing of bursts 4 more of those 2,500 failed, and without the order of seats 11 more.
 
-**On 5,000 fresh seeds from 100,001, 47 runs failed.** None broke Agreement or Durability. Thirteen broke another promise that should always hold: six by a needless restart or `unknown`,
-and seven by a slow refill, rejoin or return of deadlines. The goal was none. Forty broke Membership or Timeliness, which is within the goal of 1%.
-The example vehicle failed 21 of 2,000 runs.
+A first campaign on 5,000 fresh seeds from 100,001 failed 47 runs. In one, every node sent the same rinse, so that none acknowledged it and the vehicle never started.
+Computers now always rinse with their seat's frames. Before that cure, the example vehicle failed 21 of 2,000 runs.
+
+**On 5,000 more fresh seeds from 300,001, 59 runs failed.** None broke Agreement or Durability. Eighteen broke another promise that should always hold: eleven by a needless restart or `unknown`,
+and seven by a slow rejoin or refill. The goal was none. Membership or Timeliness broke in 47, against a goal of at most 50.
 
 ## Wrong guesses
 
@@ -33,5 +35,6 @@ The example vehicle failed 21 of 2,000 runs.
 
 - An error in a frame's last bits can split four computers two against two while the fifth is away. No carry can then succeed, but they probe for four stalls before they give up,
   which on a slow bus outlasts the removal time. They could give up as soon as the probes show the split.
+- Several nodes can also send the same objection. If all that are running did, it would go unacknowledged until another node started. No run is known to have met that.
 - With adapters of 2 ms or more, a rejoin takes about half of the second that a refill is allowed.
 - The analysis counts all other nodes' frames against each stream, and has no bound for the example's IMU. The adversary found 16.1 ms there in 300 runs, against a deadline of 30.

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from known import known_breach
@@ -16,10 +17,11 @@ fault = [
   {kind = "burst", bus = "a", frames = 50, at_ms = 800},
 ]"""
 KNOWN = {
-    "membership/correct-excluded": ["seed-12"],
-    "no_silent_failure/needless-unknown": ["seed-12"],
+    "membership/correct-excluded": ["seed-12", "seed-45"],
+    "membership/correct-removed": ["seed-45"],
+    "membership/removal-time": ["seed-45"],
+    "no_silent_failure/needless-unknown": ["seed-12", "seed-45"],
     "order/needless-restart": ["seed-12"],
-    "membership/removal-time": ["seed-98"],
 }
 
 
@@ -73,6 +75,11 @@ def test_every_way_of_running_gives_one_history(kestrel, flatsat, faults, tmp_pa
     assert len(histories) == 1
 
 
+def test_some_node_is_left_to_acknowledge_a_rinse(simulate):
+    """With this seed all four nodes once sent the same frame as they started, and retried it for ever."""
+    simulate(Path(__file__).parent / "slow-bus.toml", "--seed", 133228096, "--duration", 0.505)
+
+
 def test_the_firmware_acts_as_the_simulated_node_does(root, binary, flatsat):
     command = [root / "port/measure.py", flatsat, "imu", "--faults", root / "port/calm.toml"]
     subprocess.run([sys.executable, *command, "--build", binary.parent], check=True, timeout=300)
@@ -100,7 +107,7 @@ def test_the_adversary_stays_under_the_analysis(kestrel, changed):
         assert 0 < slowest <= bound
 
 
-@pytest.mark.known_failure("an error can split the computers evenly while one is away")
+@pytest.mark.known_failure("errors can split the computers while some are away")
 def test_random_faults_on_random_stock_vehicles(kestrel, tmp_path):
     options = "--seeds", 100, "--jobs", 1, "--examples", 0
     kestrel("campaign", "--stock", *options, "--out", tmp_path / "night", status=None)
