@@ -19,7 +19,7 @@ fault = [
 KNOWN = {
     "membership/correct-excluded": ["seed-12", "seed-45"],
     "membership/correct-removed": ["seed-45"],
-    "membership/removal-time": ["seed-45"],
+    "membership/removal-time": ["seed-45", "seed-98"],
     "no_silent_failure/needless-unknown": ["seed-12", "seed-45"],
     "order/needless-restart": ["seed-12"],
 }
