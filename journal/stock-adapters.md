@@ -21,8 +21,8 @@ Without the sharing of bursts 4 more of those 2,500 failed, and without the orde
 A first campaign on 5,000 fresh seeds from 100,001 failed 47 runs. In one, every node sent the same rinse, so that none acknowledged it and the vehicle never started.
 Computers now always rinse with their seat's frames. Before that cure, the example vehicle failed 21 of 2,000 runs.
 
-**On 5,000 more fresh seeds from 300,001, 59 runs failed.** None broke Agreement or Durability. Eighteen broke another promise that should always hold: eleven by a needless restart or `unknown`,
-and seven by a slow rejoin or refill. The goal was none. Membership or Timeliness broke in 47, against a goal of at most 50.
+**On 5,000 more fresh seeds from 300,001, 59 runs failed.** None broke Agreement or Durability. Nineteen broke another promise that should always hold: twelve by a needless restart or `unknown`,
+and seven by a slow rejoin or refill. The goal was none. Membership or Timeliness broke in 46, against a goal of at most 50.
 
 ## Wrong guesses
 
