@@ -48,6 +48,18 @@ Two of the six owe that partly to their seeds, so inputs with other seeds were a
 
 **Fresh plans show no gain inside the limits.** Of 1,000 plans that swap every disk beside repeating faults, 4 lose data inside the limits before and 4 after, two of them the same. With those past the limits, it is 47 and 40.
 
+These plans of `swaps.py`, from seed 4711000, were fresh too.
+
+| kind | plans | lose data | for comparison |
+| --- | --- | --- | --- |
+| single | 480 | None. A rejoin is late in 3. | Those 3 were late before. |
+| stated | 660 | None | |
+| full | 750 | 3 inside the limit, 97 messages | Before: 4, and 2,619 messages |
+| tight | 1,012 | 67, all past the limit, 69,079 messages | 0.5.0: 68, and 54,283 messages |
+
+The three full plans are seeds 4711284, beside a flapping computer, and 4711855 and 4711880, beside a power cycle. They have not been traced.
+Of 3,000 campaign seeds from 47110000, 31 fail against 33. That build lacked two last small changes to the budget.
+
 ## What is left
 
 - Joiners have no part in the budget. In one fresh plan, a computer that rebooted every 10 ms took half of the spare time in snapshots. Rinses and hellos take a third of the bus when the group restarts every 45 ms.
