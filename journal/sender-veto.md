@@ -67,3 +67,17 @@ slept as if it had been heard missed its call in 5 of 40 runs with two babbling 
 
 With these changes the stored input `dead-era` has a late rejoin on its own seed. That is chance: 5 of its 24 seeds have one, against 7 before and 3 in 0.5.0.
 Of 3,000 campaign seeds from 610,000,000, 44 now fail, against 48 in 0.5.0: 18 are cured and 14 are new. None loses data or gives a wrong answer.
+
+## Frames that are read as another stream's
+
+A second tester (also a model) aimed 30 to 50 flips at identifiers, and had 42 of about 330 misreadings delivered with no other fault. There were three causes.
+
+| cause | cure |
+| --- | --- |
+| With three computers the vouches confirm the log before the owner's veto has gone, and progress cancelled that veto. | A node that disowns a frame takes its own log for disputed. |
+| A veto was sealed with the streams that its sender had used, so it fitted no log that had another stream there. | A veto that is complete is sealed with the digest alone, and hashes streams and bytes in any order. |
+| A sender with frames on offer cannot say that it has sent no others: one may be on the wire, and a reader that missed its first frame would take that for a misreading. | It holds its data, and sends a complete veto after the first. |
+
+We first looked for a way to do without the second veto. The reader could leave out frames that follow the last vouch, but a spare vouch can come between a frame and the veto.
+A list of the streams on offer did not fit beside a seal that is strong enough against babblers. With the tester's aims raised from 20 of each sort to at most 400, none is now delivered.
+On 2,000 fresh campaign seeds the same 30 fail, with the same 892 restarts and 3,858 exclusions.

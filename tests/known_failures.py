@@ -4,11 +4,13 @@
     tests/known_failures.py > new.toml && git diff --no-index tests/known_failures.toml new.toml
 
 Further arguments go to pytest, such as `-k campaign`. The lines of inputs that did not run are kept.
-Exit status: 0, or 1 if a test failed in a way that no line can name.
+It lowers ceilings and adds lines, but never raises a ceiling.
+Exit status: 0, or 1 if a test failed in a way that no line can name, or a figure is over its ceiling.
 """
 
 import contextlib
 import json
+import math
 import os
 import sys
 import tomllib
@@ -30,6 +32,7 @@ LISTABLE = (
     "limit/",  # a test's own limit on a time
     "commands/analyze light.toml: the verdict",  # a vehicle that is not proved
 )
+HEADROOM = 1.1  # of a new ceiling, since any change on the wire moves every figure a little
 NOT_AS_KNOWN = "Not as in tests/known_failures.toml:"
 
 
@@ -55,14 +58,33 @@ def lines(name: str, failures: Failures) -> str:
     return "".join(f'{name}."{check}" = {inline(failures[check])}\n' for check in sorted(failures))
 
 
+def lowest_ceiling(pin: dict[str, Any], ceiling: dict[str, Any] | None = None) -> dict[str, Any]:
+    """For those figures, and no higher than `ceiling`."""
+    breaches = math.floor(pin["breaches"] * HEADROOM)
+    times = {name: math.ceil(time * HEADROOM / 100) * 100 for name, time in pin["worst_us"].items()}
+    if ceiling is not None:
+        breaches = min(breaches, ceiling["breaches"])
+        times = {name: min(times[name], most) for name, most in ceiling["worst_us"].items() if name in times}
+    return {"breaches": breaches, "worst_us": times}
+
+
+def is_under(pin: dict[str, Any], ceiling: dict[str, Any] | None) -> bool:
+    if ceiling is None or pin["breaches"] > ceiling["breaches"]:
+        return False
+    return all(time <= ceiling["worst_us"].get(name, 0) for name, time in pin["worst_us"].items())
+
+
 def differences(kind: str, found: dict[str, Failures]) -> str:
-    """The lines to delete and to add, for these inputs of one kind."""
+    """What is new, worse or cured among these inputs of one kind."""
     known, text = load(), ""
     for name, failures in found.items():
         listed = known.get(f"{kind}.{name}", {})
-        for verb, these, those in (("found", failures, listed), ("listed", listed, failures)):
-            for check in sorted(check for check in these if these[check] != those.get(check)):
-                text += f"{verb}: {lines(f'{kind}.{name}', {check: these[check]})}"
+        for check in sorted(failures | listed):
+            if check in failures and is_under(failures[check], listed.get(check)):
+                continue
+            for verb, these in (("found", failures), ("listed", listed)):
+                if check in these:
+                    text += f"{verb}: {lines(f'{kind}.{name}', {check: these[check]})}"
     return text
 
 
@@ -76,9 +98,17 @@ class Collector:
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         if report.when == "call":
             for _, value in report.user_properties:
-                self.inputs |= json.loads(str(value))
+                for name, failures in json.loads(str(value)).items():
+                    self.take(name, failures)
         if report.failed and NOT_AS_KNOWN not in report.longreprtext:
             self.other_failures.append(report.nodeid)
+
+    def take(self, name: str, failures: Failures) -> None:
+        listed = self.inputs.get(name, {})
+        self.inputs[name] = {check: lowest_ceiling(pin, listed.get(check)) for check, pin in failures.items()}
+        for check in failures.keys() & listed.keys():
+            if not is_under(failures[check], listed[check]):
+                self.other_failures.append(lines(name, {check: failures[check]}).strip())
 
 
 def main() -> int:

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import pytest
 from breaches import failures_in
 from cases import to_toml
-from known import known_breach
 
 NODES = ["fc-a", "fc-b", "fc-c", "imu", "thruster", "camera"]
 AIMS = 20
@@ -36,7 +35,6 @@ def misreadings(frames, same_sender):
                 yield sent, read
 
 
-@pytest.mark.known_failure("no veto that fits reaches the readers")
 @pytest.mark.parametrize("same_sender", [True, False])
 def test_a_frame_that_is_read_as_another_streams_is_not_delivered(
     kestrel, binary, root, tmp_path, same_sender
@@ -59,5 +57,4 @@ def test_a_frame_that_is_read_as_another_streams_is_not_delivered(
         assert run(flips).returncode in (0, 1)
         if "agreement/not-submitted" in failures_in(tmp_path / "run"):
             delivered.append(f"{sent.stream} at {sent.start_us} as {read.stream}")
-    with known_breach():
-        assert not delivered
+    assert not delivered
