@@ -81,3 +81,11 @@ A second tester (also a model) aimed 30 to 50 flips at identifiers, and had 42 o
 We first looked for a way to do without the second veto. The reader could leave out frames that follow the last vouch, but a spare vouch can come between a frame and the veto.
 A list of the streams on offer did not fit beside a seal that is strong enough against babblers. With the tester's aims raised from 20 of each sort to at most 400, none is now delivered.
 On 2,000 fresh campaign seeds the same 30 fail, with the same 892 restarts and 3,858 exclusions.
+
+We took that for a cure, and were wrong. A third tester aimed at four vehicles, and 41 of 703 were still delivered, each flagged `late`. It found three sorts.
+
+- With three computers, both vouches can come before the objection. An owner that read the frame rightly has then already decided to say nothing.
+- The sender's later frames of the true stream are void at the readers. They then have fewer frames than the veto counts, which looks like a missed frame.
+- With 48 nodes, up to 45 bystanders veto in turn, which takes 5 ms. That probably outlasts the readers' wait.
+
+A veto that lists its sender's streams would cure the second. The others need an objection to wake the owner, and only the owner.

@@ -34,7 +34,11 @@ inline constexpr BusSet kBothBuses = 3;
 
 constexpr NodeSet only(NodeId node) { return NodeSet{1} << node; }
 constexpr BusSet bus_bit(BusId bus) { return static_cast<BusSet>(1U << bus); }
-constexpr bool contains(NodeSet set, NodeId node) { return (set >> node & 1U) != 0; }
+constexpr bool contains(NodeSet set, NodeId node) {
+  if (sizeof(void*) == sizeof set) return (set >> node & 1U) != 0;
+  // A 32-bit processor takes eight instructions to shift the whole set.
+  return (static_cast<std::uint32_t>(node < 32 ? set : set >> 32) >> node % 32 & 1U) != 0;
+}
 
 template <class Visit>
 constexpr void for_each_node(NodeSet set, Visit visit) {
