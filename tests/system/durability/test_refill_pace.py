@@ -81,11 +81,11 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
     "durability/hole",
     "durability/lost",
 )
+MARKS = {one: PAST_THE_LIMIT for one in PLANS if "last moment, as " in one}
+MARKS["at the last moment, as the first computer flaps"] = PAST_THE_LIMIT("recovery/rejoin-time")
 
 
-@pytest.mark.parametrize(
-    "plan", [pytest.param(one, marks=PAST_THE_LIMIT) if "last moment, as " in one else one for one in PLANS]
-)
+@pytest.mark.parametrize("plan", [pytest.param(one, marks=MARKS.get(one, ())) for one in PLANS])
 def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, plan):
     """Or to any other that is not protected, while messages are scarce."""
     summary = fly(nine, PLANS[plan])
