@@ -300,3 +300,28 @@ A model that wrote none of the changes above read them again, and ran each test.
 | The Arm tape's disk | **Restored** for `measure.py`, which traps again at any question that the tape lacks. Only the closed loop repeats an answer, and only until the next write. |
 | `WithoutFragile.TheCasesDeliverWrongData` | **Restored** on `six-nodes`, where stalling the sender is enough. On Kestrel-9 the old form had found no wrong delivery when it was stopped after three minutes, so the other right readers still stall there. Both now also require that the same misreading is not delivered when nobody stalls. |
 | `test_a_member_that_has_babbled_sends_its_attitude…` | **Partly restored.** Its margin cannot be scaled to 25 for `fc-a`: 36 rinses of about 5 ms meet only about 18 releases of a 10 ms stream. The old count also loses a split for each rinse that begins again. The test now also counts splits directly, and requires one for every forty messages. `imu-a` has 36 where about 25 are needed, and `fc-a` has 21 where about 12 are. |
+
+## CAN FD, gateways, stock adapters and the refill's budget
+
+A model that wrote none of these changes ruled on each from its diff and the promises. It ran only the tests that it changed.
+
+| test or reading | ruling |
+| --- | --- |
+| Ceilings in place of exact pins | **Gentler, on purpose.** A figure may grow by a tenth, and the first breach's text and position are no longer compared. A new check or class, or a cure, still fails. |
+| The `limit/` lines under those ceilings | **Gentler, restored.** Their figures had been only in that text, so any value passed. Each now has a ceiling like the others. |
+| `test_every_disk_is_replaced…`, as the first computer flaps | **Gentler, and only the product can restore it.** The input is the same. It kept its data, and now loses 233 messages under an expected failure. The run is past a stated limit, which the test still requires, and other seeds of it lost data before. |
+| Pins that the refill's budget raised | **Gentler.** On the vehicle of urgent and prompt messages, control went from 38 to 417 ms. `swaps-silent-asker` went from 6 breaches to 35, `swaps-new-disk-keeps-losing-its-links` from 19 to 64, `flickering-buses` from one restart to two, and `never-on-three-disks` from 1.18 to 1.35 s. Only the first was traced. |
+| Two inputs that the new vetoes moved | **Gentler.** The flapping plan above may now also have a late rejoin, of any length. The ceiling of `inquiries-starve-the-refill` was raised from 5 needless `unknown`s to 29, although a ceiling should only fall. Other seeds of both fail about as often as before. |
+| Marks and pins that the budget removed | Stricter. But `harsh.short-cuts-1`, `harsh.stalled-leaders-10` and `case.babble-stalls-the-group` probably pass by chance, and no longer show their bugs. |
+| `test_a_member_that_has_babbled_sends_its_attitude…` | As strict for the promises, with the same input. The indirect count of split rinses is gone, and its floor of 10 now binds the direct count. |
+| `test_an_old_word_that_a_program_lives…` | As strict. The old sequence and assertions remain as one of two cases. |
+| `Garbled.IsRecordedOnlyIfMostComputersMisread` | Stricter. The old form required an excuse for a frame that failed a check, which the promises do not give. |
+| The chains of a changed vehicle in `tests/outside` | As strict. The old input was not a valid vehicle. |
+| `test_a_standby_takes_over_without_starting_again` | **Gentler, not restored.** Later copies can no longer catch up, so it would miss one that needlessly displaces a healthy owner. A stalled machine makes that same outcome right. |
+| `test_a_large_folder_stays_on_its_machine…` | Stricter about the missing worker. It no longer restarts the server while the folder waits. |
+| The other four changed pool tests | As strict. Their faults, counts and compared results stand, and only waits and the order of events changed. |
+| `shelf_test.cpp`, `test_a_late_rig_is_turned_away…` | As strict. The two tests that went were of a file that is gone. |
+| With stock adapters, a misled node is no part of a quorum | As strict as the promises, which call it cut off. |
+| With stock adapters, errors can make a sender bus-off | **Gentler than before, but within the promises.** The checker counts errors and does not ask the wire, so it can be wrong either way. It applies only beyond the bound and outside a burst. |
+| The stock generator's load, and the pinned seeds of its campaign | **Gentler.** No campaign loads an adapter by more than half, which the manual states. Seed 45 now fails four checks, where it failed one. |
+| The gateway checker's allowances, and the two gateway tests that were eased before they landed | They replace no earlier test, and [the manual](../docs/devices.md) states the repeats and the rate of errors. `reading-too-soon` is also not judged for 500 ms after a gateway's own fault, which is slightly gentler than that page. |

@@ -70,5 +70,8 @@ def pin(first: str, breaches: int = 1, /, **worst_us: int) -> Pin:
 
 
 def over_limit(name: str, value: int, most: int) -> Failures:
-    """For a test that holds a figure to a limit of its own."""
-    return {f"limit/{name}": pin(f"{value}, where {most} is the most")} if value > most else {}
+    """For a test's own limit. The figure is a count if `most` is 0, or else a time in µs."""
+    if value <= most:
+        return {}
+    first = f"{value}, where {most} is the most"
+    return {f"limit/{name}": pin(first, **{name: value}) if most else pin(first, value)}

@@ -1,4 +1,4 @@
-"""Flips turn a data frame, at every receiver, into the frame that another stream is going to send next."""
+"""Flips turn a data frame, at most computers, into the frame that another stream is going to send next."""
 
 import subprocess
 from itertools import islice
@@ -7,9 +7,10 @@ from typing import NamedTuple
 import pytest
 from breaches import failures_in
 from cases import to_toml
+from known import known_breach
 
 NODES = ["fc-a", "fc-b", "fc-c", "imu", "thruster", "camera"]
-AIMS = 20
+WRONG = {"agreement/not-submitted", "no_silent_failure/refused-delivered"}
 
 
 class Frame(NamedTuple):
@@ -35,26 +36,46 @@ def misreadings(frames, same_sender):
                 yield sent, read
 
 
-@pytest.mark.parametrize("same_sender", [True, False])
-def test_a_frame_that_is_read_as_another_streams_is_not_delivered(
-    kestrel, binary, root, tmp_path, same_sender
-):
-    def run(faults, *options):
+@pytest.fixture
+def first_delivered(kestrel, binary, root, tmp_path):
+    """Tries so many misreadings by those nodes, and names the first that is delivered."""
+
+    def run(vehicle, faults, *options):
         scenario = tmp_path / "scenario.toml"
         scenario.write_text(to_toml({"duration_s": 0.1, "seed": 1} | ({"fault": faults} if faults else {})))
-        vehicle = root / "vehicles/six-nodes.toml"
-        return kestrel(
-            "run", vehicle, scenario, "--in-process", "--out", tmp_path / "run", *options, status=None
-        )
+        files = root / f"vehicles/{vehicle}.toml", scenario
+        return kestrel("run", *files, "--in-process", "--out", tmp_path / "run", *options, status=None)
 
-    aims = list(islice(misreadings(data_frames(binary, run([], "--trace").stdout), same_sender), AIMS))
-    assert aims
-    delivered = []
-    for sent, read in aims:
-        flip = {"kind": "flip", "at_ms": (sent.start_us - 1) / 1000, "bus": "both"}
-        flip["seen_by"] = [node for node in NODES if node != sent.sender]
-        flips = [flip | {"bit": bit} for bit, level in enumerate(sent.bits) if level != read.bits[bit]]
-        assert run(flips).returncode in (0, 1)
-        if "agreement/not-submitted" in failures_in(tmp_path / "run"):
-            delivered.append(f"{sent.stream} at {sent.start_us} as {read.stream}")
-    assert not delivered
+    def aim(vehicle, readers, same_sender, count):
+        frames = data_frames(binary, run(vehicle, [], "--trace").stdout)
+        aims = list(islice(misreadings(frames, same_sender), count))
+        assert aims
+        for sent, read in aims:
+            flip = {"kind": "flip", "at_ms": (sent.start_us - 1) / 1000, "bus": "both"}
+            flip["seen_by"] = [node for node in readers if node != sent.sender]
+            flips = [flip | {"bit": bit} for bit, level in enumerate(sent.bits) if level != read.bits[bit]]
+            assert run(vehicle, flips).returncode in (0, 1)
+            if WRONG.intersection(failures_in(tmp_path / "run")):
+                return f"{sent.stream} at {sent.start_us} as {read.stream}"
+        return None
+
+    return aim
+
+
+@pytest.mark.parametrize("same_sender", [True, False])
+def test_a_frame_that_is_read_as_another_streams_is_not_delivered(first_delivered, same_sender):
+    assert not first_delivered("six-nodes", NODES, same_sender, 20)
+
+
+@pytest.mark.known_failure("no veto that fits reaches the readers")
+@pytest.mark.parametrize(
+    "vehicle, readers, same_sender",
+    [
+        pytest.param("six-nodes", ["fc-a", "fc-c"], False, id="the other stream's node reads it rightly"),
+        pytest.param("nodes-3", [f"computer-{n}" for n in (1, 2, 3)], True, id="one sender has both streams"),
+    ],
+)
+def test_no_misread_identifier_gets_past_the_veto(first_delivered, vehicle, readers, same_sender):
+    delivered = first_delivered(vehicle, readers, same_sender, 300)
+    with known_breach():
+        assert not delivered
