@@ -29,14 +29,20 @@ def test_more_or_worse_breaches_differ_from_the_line(listed, key, value):
 
 def test_a_lower_figure_passes_but_a_cure_another_check_or_another_class_does_not(listed):
     assert not known_failures.differences("case", {"one": {"timeliness/deadline": pin("", 2, bulk=205_000)}})
-    for found in ({}, LINE | {"timeliness/refused": pin("")}, {"timeliness/deadline": pin("", 1, control=11_000)}):
+    for found in (
+        {},
+        LINE | {"timeliness/refused": pin("")},
+        {"timeliness/deadline": pin("", 1, control=11_000)},
+    ):
         assert known_failures.differences("case", {"one": found})
 
 
 def test_a_ceiling_only_goes_down(listed):
     collector = known_failures.Collector()
     collector.take("case.one", {"timeliness/deadline": pin("", 1, bulk=300_000)})
-    assert collector.inputs["case.one"] == {"timeliness/deadline": {"breaches": 1, "worst_us": {"bulk": 210_000}}}
+    assert collector.inputs["case.one"] == {
+        "timeliness/deadline": {"breaches": 1, "worst_us": {"bulk": 210_000}}
+    }
     assert collector.other_failures
 
 
