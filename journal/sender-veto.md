@@ -91,4 +91,4 @@ We took that for a cure, and were wrong. A third tester aimed at four vehicles, 
 A veto that lists its sender's streams would cure the second. The others need an objection to wake the owner, and only the owner.
 
 The new vetoes moved two stored inputs for the worse. `inquiries-starve-the-refill` has 27 needless `unknown`s on its own seed, where it had 5. Over 40 seeds, 32 have some, against 33 before.
-A plan that is past Durability's limit, with the first computer flapping, now also has a late rejoin. That happens in 8 of its 20 seeds, against 5 before. Of 800 relentless seeds, an earlier form of the change failed 24, against 23.
+A plan that is past Durability's limit, with the first computer flapping, now keeps its data on its own seed, but has a late rejoin. Both are chance: of 20 seeds, 17 lose data and 8 rejoin late, against 18 and 5 before. Of 800 relentless seeds, an earlier form of the change failed 24, against 23.

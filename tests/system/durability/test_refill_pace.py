@@ -82,7 +82,9 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
     "durability/lost",
 )
 MARKS = {one: PAST_THE_LIMIT for one in PLANS if "last moment, as " in one}
-MARKS["at the last moment, as the first computer flaps"] = PAST_THE_LIMIT("recovery/rejoin-time")
+MARKS["at the last moment, as the first computer flaps"] = pytest.mark.known_failure(
+    "past the limit, the computer that flaps rejoins late", "recovery/rejoin-time"
+)
 
 
 @pytest.mark.parametrize("plan", [pytest.param(one, marks=MARKS.get(one, ())) for one in PLANS])
@@ -94,6 +96,7 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
     lost = losses(summary)
     with known_breach():
         assert lost == []
+        assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}
 
 
 @pytest.mark.parametrize("node, every_ms", [("sun-1", 50), ("dh-b", 100), ("fc-a", 100)])
