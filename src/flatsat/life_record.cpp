@@ -28,7 +28,7 @@ LifeRecord::LifeRecord(NodeFolder folder, const vehicle::Vehicle& vehicle, NodeI
     : folder_(std::move(folder)),
       node_(node),
       life_(folder_.lives() + 1),
-      wall_offset_(wall_now() - socketcan::steady_now()),
+      wall_offset_(socketcan::wall_offset()),
       format_(vehicle) {
   const LifeTimes first{wall_now(), wall_now(), folder_.times(life_ - 1).vehicle_zero};
   const os::Fd file = create(folder_.times_file(life_));

@@ -25,15 +25,8 @@ Nanos now_on(clockid_t clock) {
   return nanos_of(time);
 }
 
-// The kernel stamps frames by the wall clock. A stall between reading the two clocks must not count.
-Nanos to_steady(Nanos wall) {
-  for (int tries = 1;; ++tries) {
-    const Nanos before = steady_now();
-    const Nanos age = now_on(CLOCK_REALTIME) - wall;
-    if (steady_now() - before < tries * std::chrono::microseconds(10))
-      return before - std::max(age, Nanos{0});
-  }
-}
+// The kernel stamps frames by the wall clock.
+Nanos to_steady(Nanos wall) { return std::min(wall - wall_offset(), steady_now()); }
 
 template <class Value>
 std::optional<Value> note_in(msghdr& message, int type) {
@@ -67,6 +60,15 @@ std::optional<can::Event> error_of(const can_frame& frame) {
 }  // namespace
 
 Nanos steady_now() { return now_on(CLOCK_BOOTTIME); }
+
+// A stall between reading the two clocks must not count.
+Nanos wall_offset() {
+  for (int tries = 1;; ++tries) {
+    const Nanos before = steady_now();
+    const Nanos wall = now_on(CLOCK_REALTIME);
+    if (steady_now() - before < tries * std::chrono::microseconds(10)) return wall - before;
+  }
+}
 
 std::optional<can::Event> event_of(const can_frame& frame, bool own) {
   if ((frame.can_id & CAN_ERR_FLAG) != 0) return error_of(frame);

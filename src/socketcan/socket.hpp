@@ -13,6 +13,8 @@ namespace kestrel::socketcan {
 
 // The clock of a Socket's events. It goes on while the machine is suspended, and nobody can set it.
 Nanos steady_now();
+// The wall clock, less that one.
+Nanos wall_offset();
 
 // What one of the kernel's frames says, which may be an error frame, without the times. Nothing if it is none
 // of a node's concern, like a lost arbitration. Linux does not say which frame a `send_failed` is of.
