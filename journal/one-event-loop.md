@@ -16,3 +16,4 @@ Debian's `libev.a` is not position-independent, so `libkestrel` links the shared
 
 **Wrong guesses.** We expected fewer lines. The callers lost about as many as the wrapper and the new interface added, or fewer. We also expected the loops that sleep and try again to go.
 They wait for a file lock, a refused connection or a traced thread, for which there is no descriptor, so they stay.
+Those that wait a limited time for a lock share `os::retry`.

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <thread>
 
+#include "os/retry.hpp"
 #include "record/chunk_file.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -72,13 +72,9 @@ void NodeFolder::prepare(const vehicle::Vehicle& vehicle) const {
 
 // A life that has just been killed may take a moment to end.
 os::FileLock NodeFolder::lock() const {
-  constexpr int kTries = 200;
   os::FileLock held(own_ / "lock");
-  for (int tries = 0; !held.try_lock_byte(0); ++tries) {
-    if (tries == kTries)
-      throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
-    std::this_thread::sleep_for(5ms);
-  }
+  if (!os::retry(5ms, 1s, [&] { return held.try_lock_byte(0); }))
+    throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
   return held;
 }
 

@@ -5,10 +5,10 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <thread>
 
 #include "can/units.hpp"
 #include "disk/medium.hpp"
+#include "os/retry.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -37,15 +37,16 @@ void kill_if_a_life(pid_t holder, const os::FileLock& lock, int byte) {
 
 // Returns who is still in the way, in words, or nothing once the byte is locked.
 std::string await_byte(os::FileLock& lock, int byte, const std::function<void(pid_t)>& on_holder = {}) {
-  const WallClock::time_point deadline = WallClock::now() + kLockPatience;
-  for (; !lock.try_lock_byte(byte); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
-    const pid_t holder = lock.holder_of_byte(byte).value_or(0);
+  pid_t holder = 0;
+  const auto take = [&] {
+    if (lock.try_lock_byte(byte)) return true;
+    holder = lock.holder_of_byte(byte).value_or(0);
     if (on_holder) on_holder(holder);
-    if (WallClock::now() < deadline) continue;
-    if (holder == 0) return "a process in another container or machine";
-    return has_badge(holder) ? "an earlier life" : fmt::format("process {}", holder);
-  }
-  return {};
+    return false;
+  };
+  if (os::retry(std::chrono::milliseconds(1), kLockPatience, take)) return {};
+  if (holder == 0) return "a process in another container or machine";
+  return has_badge(holder) ? "an earlier life" : fmt::format("process {}", holder);
 }
 
 }  // namespace

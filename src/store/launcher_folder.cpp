@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "link/address.hpp"
+#include "os/retry.hpp"
 #include "store/disk_marks.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/moving.hpp"
@@ -84,11 +84,10 @@ void take_over(const fs::path& folder, const record::Lineage& lineage) {
 // Launchers that share a folder take turns to move its disks.
 os::FileLock await_turn(const fs::path& folder) {
   mark_folder(folder, "disks");
-  const auto deadline = link::WallClock::now() + link::kAnswerPatience;
-  for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
-    if (os::FileLock turn = try_lock(folder, "disks", Sharing::alone)) return turn;
-  }
-  refuse_busy(folder);
+  os::FileLock turn;
+  const auto take = [&] { return static_cast<bool>(turn = try_lock(folder, "disks", Sharing::alone)); };
+  if (!os::retry(std::chrono::milliseconds(2), link::kAnswerPatience, take)) refuse_busy(folder);
+  return turn;
 }
 
 void put_in_spare(const fs::path& folder, const fs::path& disk) {
@@ -190,15 +189,18 @@ os::FileLock claim_disks(const fs::path& folder, const record::Lineage& lineage)
   }
   claim_folder(folder, "node");
   // One run's launchers may share a folder, and do not all hear at once that it has started again.
-  const auto deadline = link::WallClock::now() + link::kNetworkPatience;
-  for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+  const auto try_to_hold = [&]() -> os::FileLock {
     if (os::FileLock shared = try_lock(folder, "node", Sharing::shared); shared && is_ours()) return shared;
     if (os::FileLock alone = try_lock(folder, "node", Sharing::alone); alone && !is_ours()) {
       take_over(folder, lineage);
       if (alone.try_lock(Sharing::shared)) return alone;
     }
-  }
-  refuse_busy(folder);
+    return {};
+  };
+  os::FileLock held;
+  const auto take = [&] { return static_cast<bool>(held = try_to_hold()); };
+  if (!os::retry(std::chrono::milliseconds(10), link::kNetworkPatience, take)) refuse_busy(folder);
+  return held;
 }
 
 void adopt_disks(const fs::path& folder, NodeSet computers, const record::Lineage& lineage) {
