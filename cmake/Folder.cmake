@@ -10,6 +10,9 @@ function(kestrel_test name)
     add_test(NAME ${name}.${shard}
              COMMAND ${name}_test --gtest_output=xml:${PROJECT_BINARY_DIR}/results/${name}.${shard}.xml)
     set_property(TEST ${name}.${shard} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shards} GTEST_SHARD_INDEX=${shard})
+    if(name MATCHES "^(adversary|campaign|wire)$")
+      set_property(TEST ${name}.${shard} PROPERTY COST 1000)  # they have the longest tests, so they start first
+    endif()
   endforeach()
 endfunction()
 

@@ -33,3 +33,16 @@ and 2.2 for the planted bugs. No package was missing. The browser's tests need `
 
 Neither that run nor one at 6f01c65 was green, since the branch was not. In the second, no failure was traced to the two cores: they were
 stale known failures, tests that were red on 32 cores too, and a plan that took socketcand's free identifiers.
+
+## The whole of CI
+
+`.ci/run` took 1,011 s on 32 cores, against a limit of 1,200. No single test was to blame: the slowest took 98 s.
+
+| finding | change | gain by itself |
+| --- | --- | --- |
+| The system tests needed 6,135 worker-seconds, or 256 s on 24 workers, and took 568. Pytest deals out runs of neighbouring tests, so one worker had all of the pool's fleets. | They are dealt out one by one. | About 280 s, by calculation. |
+| Three workers often waited for one stored run, and each worker built a module's fixtures again. | Tests that share such work go to one worker. | Not measured. |
+| `clang-tidy` spent most of its time in headers. | It checks each folder as one unit. A second, light pass compiles each file alone, for the checks that ignore included files. | `sim` takes 24 s and that pass, in place of about 275. |
+| `mypy` took 4.8 s for one file, and 6.5 s for its folder of 28. | One call for each folder. | About 1,000 processor-seconds. |
+| No test began until the sanitized build had ended, and for its last 90 s that compiled one unit. | It is built and tested beside the rest. | About 90 s, by calculation. |
+| The wire's long unit tests started last. | The slowest programs start first. | Up to 65 s of the sanitized tests. |

@@ -32,6 +32,14 @@ def pytest_configure():
     os.environ["KESTREL_INVARIANTS"] = "1"
 
 
+def shared_work(item):
+    """Names the work that this test shares with others, which one worker should then run together."""
+    if "once" in item.fixturenames:
+        return f"{item.path.stem}.{getattr(item, 'callspec', None) and item.callspec.params.get('name')}"
+    fixtures = (definitions[-1] for definitions in item._fixtureinfo.name2fixturedefs.values())
+    return next((f"{item.path.stem}.{each.argname}" for each in fixtures if each.scope == "module"), None)
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
@@ -41,6 +49,8 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xfail(reason=known.args[0], raises=KnownBreach, strict=True))
         if "expect_known" in item.fixturenames:
             item.add_marker(pytest.mark.may_be_known)
+        if shared := shared_work(item):
+            item.add_marker(pytest.mark.xdist_group(shared))
 
 
 @pytest.hookimpl(hookwrapper=True)
