@@ -20,14 +20,22 @@ namespace {
 constexpr std::size_t kPrintBytes = 1U << 16;
 
 // Disks cannot show what is missing from all of them, but the record knows what was accepted.
-verify::BlockDigests accepted_in(const record::Reader& reader, record::Position log_from) {
-  verify::Checker checker(reader.info(), log_from);
+void catch_up(verify::Checker& checker, const record::Reader& reader) {
   try {
     reader.replay(checker, {.attempts = false, .from = reader.checkpoint_before(kNever)});
   } catch (const vehicle::InputError& error) {
     fmt::print(stderr, "kestrel: cannot tell whether the log is whole, since {}\n", error.what());
   }
-  return checker.accepted();
+}
+
+// The retention limit may since have dropped the evidence. False if the run found nothing wrong with the log.
+bool tell_earlier_breach(const verify::Verdict& verdict) {
+  for (const verify::Violation& one : verdict[verify::Promise::durability].first) {
+    if (one.check != "lost" && one.check != "changed") continue;
+    fmt::print(stderr, "kestrel: the run found earlier that {}\n", one.what);
+    return true;
+  }
+  return false;
 }
 
 class LogCommand final : public Command {
@@ -48,9 +56,12 @@ class LogCommand final : public Command {
       fmt::print(stderr, "kestrel: {} keeps no log\n", reader.info().protocol);
       return kExitOk;
     }
-    const record::Position log_from = store::log_start(directory_, reader.info().vehicle);
-    // Before the disks, which in a live run can then only be further on.
-    return recover(reader.info().vehicle, reader.info().lineage, accepted_in(reader, log_from));
+    const vehicle::Vehicle& vehicle = reader.info().vehicle;
+    verify::Checker checker(reader.info(), store::log_start(directory_, vehicle));
+    catch_up(checker, reader);  // before the disks, which in a live run can then only be further on
+    const int status = recover(vehicle, reader.info().lineage, checker.accepted());
+    if (status != kExitOk || !vehicle.hardware.disk_retention) return status;
+    return tell_earlier_breach(checker.so_far()) ? kExitBroken : kExitOk;
   }
 
  private:

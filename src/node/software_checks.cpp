@@ -22,6 +22,7 @@ void Software::tell_holdings() {
     claims_.push_back({.at = one.at,
                        .position = one.first,
                        .digest = one.end,
+                       .sum = one.sum,
                        .life = life_,
                        .node = node_,
                        .kind = Claim::Kind::holding,

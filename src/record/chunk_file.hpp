@@ -32,7 +32,8 @@ enum class ChunkKind : std::uint32_t {
   lives,
   scarce,
   outline,
-  checkpoint
+  checkpoint,
+  findings
 };
 
 // Stored as it is, little-endian.

@@ -2,6 +2,7 @@
 // All of it is trivially copyable, in true bus time, and independent of the protocols' own types.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -12,7 +13,8 @@
 #include "can/purpose.hpp"
 #include "can/refusal.hpp"
 #include "can/units.hpp"
-#include "record/saved.hpp"
+#include "record/entry_sum.hpp"
+#include "vehicle/random.hpp"
 #include "vehicle/scenario.hpp"
 
 namespace kestrel::record {
@@ -36,6 +38,11 @@ struct HistoryEntry {
   // `late` is each node's own judgement, so it is no part of what they agree on.
   [[nodiscard]] constexpr bool same_content(const HistoryEntry& other) const {
     return members() == other.members() && stream == other.stream && size == other.size;
+  }
+  // For an EntrySum. It is never 0. Records store such sums, so it must not change.
+  [[nodiscard]] constexpr std::uint64_t hash_at(Position position) const {
+    vehicle::Random random(members(), std::uint64_t{stream} << 8 | size, position);
+    return std::max<std::uint64_t>(random.next(), 1);
   }
   static constexpr HistoryEntry view(NodeSet members) {
     return {std::bit_cast<can::Bytes>(members), kViewStream, 8};
@@ -117,13 +124,19 @@ struct Holding {
     dropped,    // under the user's retention limit
     listed,     // the inventory that follows has these, which the last one may have lacked
     unlisted,   // it lacks these, unless they are then listed again
-    inventory,  // it holds just what is listed, having started or found damage
+    inventory,  // it holds just what is listed, having started or found damage. It has dropped all below
+                // `end`
+    read_back,  // it has read these, which it is about to drop or to lose with its disk
+    lacked,     // it is about to drop these, and has not got them or cannot read them
   };
   Nanos at{};
   Position first = 0;
   Position end = 0;
   NodeId node = 0;
   Kind kind = Kind::written;
+  EntrySum sum{};  // read_back
+
+  KESTREL_SAVED(at, first, end, node, kind, sum);
 };
 
 using can::Purpose;

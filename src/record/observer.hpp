@@ -23,6 +23,8 @@ class Observer {
 
   // From a Reader, before all else, for each time that the run was started or resumed.
   virtual void on_part(const Part& /*part*/) {}
+  // From a Reader, after those, if the run has reported a breach: see Writer::note_findings.
+  virtual void on_findings(ByteSpan /*findings*/) {}
   // From a Reader, wherever it goes on without having passed on what came just before: at the start of a
   // window, and after a gap in the record.
   virtual void on_checkpoint(const Checkpoint& checkpoint) {

@@ -39,7 +39,8 @@ std::string to_text(std::span<const Gap> gaps) {
 }
 
 bool Outline::needs_text(ChunkKind kind) {
-  return kind == ChunkKind::info || kind == ChunkKind::end || kind == ChunkKind::lives;
+  return kind == ChunkKind::info || kind == ChunkKind::end || kind == ChunkKind::lives ||
+         kind == ChunkKind::findings;
 }
 
 void Outline::add(ChunkKind kind, Nanos to, std::string_view text) {
@@ -47,6 +48,7 @@ void Outline::add(ChunkKind kind, Nanos to, std::string_view text) {
   if (kind == ChunkKind::attempts) return;
   if (kind == ChunkKind::info) return add_info(to, text);
   if (parts.empty()) throw_damaged("it does not begin with its vehicle");
+  if (kind == ChunkKind::findings) return findings.assign(text.begin(), text.end());
   Part& part = parts.back();
   part.to = std::max(part.to, to);
   part.finished = kind == ChunkKind::end;

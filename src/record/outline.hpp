@@ -45,11 +45,12 @@ struct Outline {
   Lineage lineage;  // of the latest start that has one
   NodeSet first_nodes = 0;
   Lives reserved{};
-  int kills = 0;                   // since the record's time last moved on
-  bool lineage_is_latest = false;  // or else 0.4.0 has resumed it
+  int kills = 0;                       // since the record's time last moved on
+  bool lineage_is_latest = false;      // or else 0.4.0 has resumed it
+  std::vector<std::uint8_t> findings;  // the latest
 
   KESTREL_SAVED(volume, examined, examined_to, gaps, starts, parts, lineage, first_nodes, reserved, kills,
-                lineage_is_latest);
+                lineage_is_latest, findings);
 
  private:
   void add_info(Nanos to, std::string_view text);

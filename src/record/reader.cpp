@@ -57,7 +57,7 @@ Reader::Reader(const std::filesystem::path& directory)
   const auto take = [&](const ChunkHeader& header) {
     outline_.add(header.kind, header.to, Outline::needs_text(header.kind) ? chunks.text() : "");
     if (header.kind != ChunkKind::attempts)
-      extent_ = {chunks.offset(), header.to, header.kind == ChunkKind::end, outline_.volume};
+      extent_ = {chunks.offset(), header.to, outline_.parts.back().finished, outline_.volume};
   };
   auto header = chunks.next();
   if (header && header->kind == ChunkKind::outline) {
@@ -144,6 +144,7 @@ ResumePoint Reader::resume_point() const {
 Playback::Playback(const Reader& reader, Observer& observer, const Selection& selection)
     : reader_(reader), observer_(observer), selection_(selection), whole_(reader.extent()) {
   for (const Part& part : reader.parts()) observer.on_part(part);
+  if (!reader.outline().findings.empty()) observer.on_findings(reader.outline().findings);
   enter(std::max(selection.after.volume, reader.volume_at(selection.from)), false);
 }
 

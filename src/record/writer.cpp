@@ -120,6 +120,11 @@ void Writer::reserve(const Lives& lives) {
                      {reinterpret_cast<const char*>(lives.data()), sizeof lives});
 }
 
+void Writer::note_findings(ByteSpan findings) {
+  state_->write_text(ChunkKind::findings, state_->from,
+                     {reinterpret_cast<const char*>(findings.data()), findings.size()});
+}
+
 void Writer::note_scarce(Nanos from, Nanos until) {
   state_->scarce_columns.near(Column::tag, from, Nanos{0});
   state_->scarce_columns.near(Column::tag, until, from);

@@ -39,6 +39,9 @@ class Writer final : public Observer {
   void amend(const RunInfo& info);
   // Before they begin, so that a kill cannot make a later part use their numbers again.
   void reserve(const Lives& lives);
+  // Every breach that the run has reported so far, as verify::Checker saves them. This replaces the last such
+  // note, and may follow the end.
+  void note_findings(ByteSpan findings);
   // Lets readers have all that has been passed on so far.
   void flush();
   // Call when the stretch begins, with kNever, and again when it ends.

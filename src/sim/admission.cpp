@@ -40,7 +40,8 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
     info.vehicle = vehicle;
     verify::Checker checker(info);
     reader.replay(checker, {.as_of = &vehicle});
-    return checker.finish({}).violations();
+    static_cast<void>(checker.finish({}));
+    return checker.own_verdict().violations();
   };
   const vehicle::Vehicle& earlier = reader.info().vehicle;
   if (is_judged_alike(earlier, next) || breaches_under(next) >= breaches_under(earlier)) return;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "vehicle/random.hpp"
-
 namespace kestrel::verify {
 namespace {
 
@@ -12,11 +10,6 @@ using record::Position;
 constexpr std::size_t kNewestBlocks = 32;
 constexpr Position kNarrowestSpan = 4096;
 constexpr std::size_t kMostSpans = 512;
-
-std::uint64_t hash_of(Position position, const record::HistoryEntry& entry) {
-  vehicle::Random random(entry.members(), std::uint64_t{entry.stream} << 8 | entry.size, position);
-  return std::max<std::uint64_t>(random.next(), 1);
-}
 
 // The least number whose product with `divisor` is `product` in 64 bits, if there is one.
 std::optional<std::uint64_t> quotient(std::uint64_t product, std::uint64_t divisor) {
@@ -60,7 +53,7 @@ bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
   if (!insert(held_, position)) return false;
   const bool in_last = !blocks_.empty() && blocks_.rbegin()->first == position / kBlock;
   Block& block = in_last ? blocks_.rbegin()->second : blocks_[position / kBlock];
-  block.hashes[position % kBlock] = hash_of(position, entry);
+  block.hashes[position % kBlock] = entry.hash_at(position);
   return true;
 }
 
@@ -98,17 +91,55 @@ void BlockDigests::widen() {
   }
 }
 
-void BlockDigests::forget_before(Position position) {
-  const Position start = span_of(position);
-  sums_.erase(sums_.begin(), sums_.lower_bound(start));
-  blocks_.erase(blocks_.begin(), blocks_.lower_bound(start / kBlock));
-  if (holds(start)) held_.emplace(start, std::prev(held_.upper_bound(start))->second);
-  held_.erase(held_.begin(), held_.lower_bound(start));
+void BlockDigests::forget(Position first, Position end) {
+  first = (first + span_ - 1) & ~(span_ - 1);
+  end = span_of(end);
+  if (first >= end) return;
+  sums_.erase(sums_.lower_bound(first), sums_.lower_bound(end));
+  blocks_.erase(blocks_.lower_bound(first / kBlock), blocks_.lower_bound(end / kBlock));
+  for (const Position cut : {end, first}) {
+    if (holds(cut)) held_[cut] = std::exchange(std::prev(held_.upper_bound(cut))->second, cut);
+  }
+  held_.erase(held_.lower_bound(first), held_.lower_bound(end));
+}
+
+std::optional<BlockDigests::Discrepancy> BlockDigests::compare(Position first, Position end,
+                                                               const record::EntrySum& sum) const {
+  if (!holds(first) || std::prev(held_.upper_bound(first))->second < end) return std::nullopt;
+  record::EntrySum difference{-sum.plain, -sum.weighted};
+  for (Position to = end; to > first;) {
+    const Position from = std::max(first, span_of(to - 1));
+    Position folded = to - from;
+    for (auto block = blocks_.lower_bound(from / kBlock); block != blocks_.upper_bound((to - 1) / kBlock);
+         ++block) {
+      for (Position position = block->first * kBlock; const std::uint64_t hash : block->second.hashes) {
+        if (hash != 0 && from <= position && position < to) {
+          difference.add(position, hash);
+          --folded;
+        }
+        ++position;
+      }
+    }
+    to = from;
+    if (folded == 0) continue;
+    const auto span = sums_.find(span_of(from));
+    if (span == sums_.end() || span->second.count != folded) return std::nullopt;
+    difference += {span->second.plain, span->second.weighted};
+  }
+  return difference.plain == 0 ? Discrepancy{} : locate(first, end, difference);
+}
+
+BlockDigests::Discrepancy BlockDigests::locate(Position first, Position end,
+                                               const record::EntrySum& difference) const {
+  const std::optional<Position> offset =
+      quotient(difference.weighted - difference.plain * first, difference.plain);
+  const bool exact = offset && *offset < end - first && holds(first + *offset);
+  return {1, exact ? first + *offset : first, exact};
 }
 
 void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
   if (!holds(position) || !insert(found_, position)) return;
-  const std::uint64_t hash = hash_of(position, entry);
+  const std::uint64_t hash = entry.hash_at(position);
   const auto block = blocks_.find(position / kBlock);
   if (block != blocks_.end() && block->second.hashes[position % kBlock] != 0) {
     if (block->second.hashes[position % kBlock] != hash && changed_.count++ == 0) changed_.first = position;
@@ -144,10 +175,8 @@ BlockDigests::Discrepancy BlockDigests::changed() const {
   Discrepancy result = changed_;
   for (const auto& [start, sum] : sums_) {
     if (sum.found != sum.count || sum.plain == 0) continue;
-    const std::optional<Position> offset = quotient(sum.weighted - sum.plain * start, sum.plain);
-    const bool exact = offset && *offset < span_ && holds(start + *offset);
-    const Position first = exact ? start + *offset : start;
-    if (result.count++ == 0 || first < result.first) result = {result.count, first, exact};
+    const Discrepancy one = locate(start, start + span_, {sum.plain, sum.weighted});
+    if (result.count++ == 0 || one.first < result.first) result = {result.count, one.first, one.exact};
   }
   return result;
 }

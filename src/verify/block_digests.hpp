@@ -27,12 +27,16 @@ class BlockDigests {
   bool add(record::Position position, const record::HistoryEntry& entry);
   // The disks must hold all that leads up to this position without a break, so that may be folded.
   void fold_before(record::Position position);
-  // The disks have rightly dropped these.
-  void forget_before(record::Position position);
+  // The disks have dropped these. Only whole spans go.
+  void forget(record::Position first, record::Position end);
   [[nodiscard]] bool holds(record::Position position) const {
     const auto next = held_.upper_bound(position);
     return next != held_.begin() && position < std::prev(next)->second;
   }
+  [[nodiscard]] bool begins_span(record::Position position) const { return span_of(position) == position; }
+  // How the entries that have that sum differ. Nothing if that is not known, as for a part of a span.
+  [[nodiscard]] std::optional<Discrepancy> compare(record::Position first, record::Position end,
+                                                   const record::EntrySum& sum) const;
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
   void compare(record::Position position, const record::HistoryEntry& entry);
   [[nodiscard]] Discrepancy missing(record::Position from) const;
@@ -53,7 +57,7 @@ class BlockDigests {
     KESTREL_SAVED(hashes, due);
   };
 
-  // The weighted sum, divided by the plain one, locates a single changed entry.
+  // As a record::EntrySum.
   struct Sum {
     std::uint64_t plain = 0;
     std::uint64_t weighted = 0;
@@ -65,6 +69,8 @@ class BlockDigests {
 
   static bool insert(Runs& runs, record::Position position);
   [[nodiscard]] record::Position span_of(record::Position position) const;
+  [[nodiscard]] Discrepancy locate(record::Position first, record::Position end,
+                                   const record::EntrySum& difference) const;
   void fold(record::Position number);
   void widen();
 

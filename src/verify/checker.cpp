@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "verify/reading.hpp"
+#include "verify/reported.hpp"
 
 namespace kestrel::verify {
 namespace {
@@ -67,6 +68,8 @@ void Checker::on_part(const record::Part& part) {
   ++parts_told_;
 }
 
+void Checker::on_findings(ByteSpan findings) { reported_ = load_findings(findings); }
+
 void Checker::on_life(Nanos at, NodeId node, std::uint32_t life) {
   advance(at);
   for (const auto& reading : readings_) reading->on_life(node, life);
@@ -105,7 +108,16 @@ void Checker::on_end(const record::RunEnd& end) {
   for (const auto& reading : readings_) reading->on_end(end);
 }
 
-const Verdict& Checker::so_far() const { return (*std::ranges::min_element(readings_, {}, rank))->verdict(); }
+const Verdict& Checker::so_far() const {
+  if (!reported_) return own_verdict();
+  with_reported_ = own_verdict();
+  add_reported(*reported_, with_reported_.findings);
+  return with_reported_;
+}
+
+const Verdict& Checker::own_verdict() const {
+  return (*std::ranges::min_element(readings_, {}, rank))->verdict();
+}
 
 const BlockDigests& Checker::accepted() const { return readings_.front()->accepted(); }
 

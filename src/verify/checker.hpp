@@ -35,6 +35,7 @@ class Checker final : public record::Observer {
 
   void on_checkpoint(const record::Checkpoint& checkpoint) override;
   void on_part(const record::Part& part) override;
+  void on_findings(ByteSpan findings) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;
@@ -45,14 +46,17 @@ class Checker final : public record::Observer {
   void on_progress(Nanos at) override { progress_ = at; }
   void on_end(const record::RunEnd& end) override;
 
-  // For progress lines: the findings so far.
+  // For progress lines: the findings so far, with those that the run had reported before. Valid until the
+  // next call.
   [[nodiscard]] const Verdict& so_far() const;
+  // Only what this checker has found itself.
+  [[nodiscard]] const Verdict& own_verdict() const;
   // What has been accepted at each position. The protocol must keep a log.
   [[nodiscard]] const BlockDigests& accepted() const;
   // Call once, after the last event.
   [[nodiscard]] Verdict finish(const RecoveredLog& log);
 
-  KESTREL_SAVED_EXCEPT((readings_, parts_), parts_told_, chosen_at_, progress_);
+  KESTREL_SAVED_EXCEPT((readings_, parts_, reported_, with_reported_), parts_told_, chosen_at_, progress_);
 
  private:
   void advance(Nanos to);
@@ -62,6 +66,8 @@ class Checker final : public record::Observer {
 
   std::vector<std::unique_ptr<Reading>> readings_;
   std::vector<record::Part> parts_;
+  std::optional<Findings> reported_;
+  mutable Verdict with_reported_;
   std::size_t parts_told_ = 0;  // to the readings
   Nanos chosen_at_ = kLongAgo;
   Nanos progress_{};

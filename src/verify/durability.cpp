@@ -8,56 +8,97 @@ Durability::Durability(CheckContext& context)
       delivered_(accepted_),
       young_(context.vehicle.hardware.disk_retention.value_or(Nanos{0})) {}
 
-void Durability::on_inventory(const Ranges& unheld) {
-  const Nanos now = context_->situation.now();
-  const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
-  const auto promised = retention ? young_.first_from(now - *retention) : record::Position{0};
-  std::map<record::Position, Loss> losses;
-  for (const auto& [first, end] : unheld) {
-    for (const auto& [start, known] : losses_) {
-      if (start < end && first < known.end)
-        losses[std::max(start, first)] = {std::min(end, known.end), known.at};
-    }
-    if (!promised || *promised >= end) continue;
-    // What is new of it lies between those.
-    for (record::Position next = std::max(first, *promised); next < end;) {
-      const auto later = losses.upper_bound(next);
-      if (later != losses.begin() && next < std::prev(later)->second.end) {
-        next = std::prev(later)->second.end;
-      } else {
-        losses[next] = {later == losses.end() ? end : later->first, now};
-        context_->verdict.breach_times.add(now);
-      }
-    }
+void Durability::on_holding(const record::Holding& holding, const Copies& copies) {
+  using enum record::Holding::Kind;
+  if (holding.kind == read_back) {
+    read_backs_.push_back(holding);
+    judge_read_backs(delivered_end_);
+  } else if (holding.kind == lacked) {
+    lost_.on_lacked(holding);
+  } else if (holding.kind == inventory) {
+    lost_.on_found_limit(holding.end);
+    note_losses(copies);
+  } else if (holding.kind == dropped) {
+    judge_drop(holding, copies);
+    forget_dropped(holding);
   }
-  losses_ = std::move(losses);
 }
 
-// A limit is on its disk only after the next sync, so the disks may be a limit or two behind. What they drop
-// too soon is remembered, and counts as lost.
-void Durability::on_dropped(record::Position limit, const Ranges& unheld) {
+void Durability::on_replaced(NodeSet disks, const Copies& copies) {
+  lost_.on_replaced(disks);
+  note_losses(copies);
+}
+
+void Durability::note_losses(const Copies& copies) {
+  const Nanos now = context_->situation.now();
+  if (lost_.note(copies, now)) context_->verdict.breach_times.add(now);
+}
+
+void Durability::judge_drop(const record::Holding& dropped, const Copies& copies) {
   BlockDigests::Discrepancy lost;
   Nanos lost_at = kNever;
-  for (; !losses_.empty() && losses_.begin()->first < limit; losses_.erase(losses_.begin())) {
-    const auto& [first, loss] = *losses_.begin();
+  for (const auto& [first, loss] : lost_.on_dropped(dropped, copies)) {
     for (record::Position position = first; position < loss.end; ++position) {
-      const auto later = unheld.upper_bound(position);
-      if (later == unheld.begin() || position >= std::prev(later)->second || !accepted_.holds(position))
-        continue;
+      if (!accepted_.holds(position)) continue;
       if (lost.count++ == 0) lost.first = position;
       lost_at = std::min(lost_at, loss.at);
     }
   }
   report(Promise::durability, "lost", lost, "the disks lack the message that was accepted", lost_at);
 
-  drops_.push_back(std::min(limit, young_.first_from(Nanos::min()).value_or(0)));
+  const auto oldest =
+      young_.first_from(dropped.at - context_->vehicle.hardware.disk_retention.value_or(Nanos{0}));
+  if (oldest && *oldest < dropped.end) {
+    report(
+        Promise::durability, "lost", {1, *oldest},
+        context_->name(dropped.node) + " dropped, within the retention time, the message that was accepted");
+  }
+}
+
+// A limit is on its disk only after the next sync, so the disks may be a limit or two behind.
+void Durability::forget_dropped(const record::Holding& dropped) {
+  disks_[dropped.node].limit = dropped.end;
+  drops_.push_back(dropped.end);
   if (std::ssize(drops_) <= 2L * std::popcount(context_->vehicle.computers())) return;
-  for (BlockDigests* digests : {&accepted_, &delivered_}) digests->forget_before(std::ranges::min(drops_));
+  const record::Position limit = std::ranges::min(drops_);
   drops_.pop_front();
+
+  std::multimap<record::Position, record::Position> remembered{{limit, limit}};
+  for_each_node(context_->vehicle.computers(), [&](NodeId node) {
+    Disk& disk = disks_[node];
+    if (disk.limit >= limit) return;
+    if (disk.remembered_to <= disk.limit) disk.remembered_to = delivered_end_;
+    remembered.emplace(disk.limit, disk.remembered_to);
+  });
+  for (record::Position next = 0; const auto& [first, end] : remembered) {
+    for (BlockDigests* digests : {&accepted_, &delivered_}) digests->forget(next, first);
+    next = std::max(next, end);
+  }
+}
+
+void Durability::judge_read_backs(record::Position up_to) {
+  for (; !read_backs_.empty() && read_backs_.front().end <= up_to; read_backs_.pop_front()) {
+    record::Holding read = read_backs_.front();
+    record::Holding& earlier = disks_[read.node].uncompared;
+    if (earlier.end == read.first && !delivered_.begins_span(read.first)) {
+      read.first = earlier.first;
+      read.sum += earlier.sum;
+    }
+    const auto changed = delivered_.compare(read.first, read.end, read.sum);
+    earlier = changed ? record::Holding{} : read;
+    if (!changed || changed->count == 0) continue;
+    const std::string held = context_->name(read.node) + "'s disk held something other than what was ";
+    report(Promise::agreement, "log-differs", *changed, held + "delivered", read.at);
+    if (changed->exact && accepted_.holds(changed->first))
+      report(Promise::durability, "changed", *changed, held + "accepted", read.at);
+  }
 }
 
 void Durability::on_delivered(record::Position position, const record::HistoryEntry& entry) {
   delivered_.add(position, entry);
+  delivered_end_ = std::max(delivered_end_, position + 1);
+  if (!read_backs_.empty()) [[unlikely]]
+    judge_read_backs(delivered_end_);
   if (accepted_.holds(position)) delivered_.fold_before(position);
 }
 
@@ -75,7 +116,7 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
 }
 
 void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
-                        const char* what, Nanos at) {
+                        std::string_view what, Nanos at) {
   if (found.count == 0) return;
   context_->breach(
       promise, check, std::min(at, context_->situation.now()), [&]() -> CheckContext::Description {
@@ -95,6 +136,7 @@ record::Position Durability::first_promised(const RecoveredLog& log) const {
 }
 
 void Durability::finish(const RecoveredLog& log) {
+  judge_read_backs(~record::Position{0});
   context_->verdict.had_disks = static_cast<bool>(log.scan);
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;

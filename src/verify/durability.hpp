@@ -1,8 +1,11 @@
-// Every accepted message is on the disks at its position, and the disks hold nothing else there.
+// Every accepted message is on the disks at its position, and the disks hold nothing else there. The
+// disks are read when the run ends. What leaves one sooner is judged as it goes, by what its computer read
+// back.
 #pragma once
 
 #include "verify/block_digests.hpp"
 #include "verify/check_context.hpp"
+#include "verify/losses.hpp"
 #include "verify/recovered_log.hpp"
 #include "verify/young_accepts.hpp"
 
@@ -14,36 +17,43 @@ class Durability {
 
   void on_delivered(record::Position position, const record::HistoryEntry& entry);
   void on_accept(const record::Event& accept, const record::HistoryEntry& content, Nanos submitted);
-  // The disks cannot show at the end what they lacked of a stretch that a retention limit has since passed.
-  // So a loss is noted when a computer lists its disk, and judged when the limit reaches it. See
-  // Refill::unheld.
-  using Ranges = std::map<record::Position, record::Position>;
-  void on_inventory(const Ranges& unheld);
-  void on_dropped(record::Position limit, const Ranges& unheld);
+  // `copies` must be as they were before a drop, and as they are after anything else.
+  void on_holding(const record::Holding& holding, const Copies& copies);
+  void on_replaced(NodeSet disks, const Copies& copies);
   [[nodiscard]] const BlockDigests& accepted() const { return accepted_; }
   void finish(const RecoveredLog& log);
 
-  KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, young_, drops_, losses_);
+  KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_end_, young_, drops_, lost_, disks_,
+                       read_backs_);
 
  private:
-  struct Loss {
-    record::Position end = 0;
-    Nanos at{};
+  struct Disk {
+    record::Position limit = 0;
+    // If it has fallen behind with its drops, what it had up to here is not forgotten.
+    record::Position remembered_to = 0;
+    record::Holding uncompared{};  // what it has read back of a span
 
-    KESTREL_SAVED(end, at);
+    KESTREL_SAVED(limit, remembered_to, uncompared);
   };
 
+  void note_losses(const Copies& copies);
+  void judge_drop(const record::Holding& dropped, const Copies& copies);
+  void forget_dropped(const record::Holding& dropped);
+  void judge_read_backs(record::Position up_to);
   // Where the log must begin at the latest.
   [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
-  void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what,
-              Nanos at = kNever);
+  void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
+              std::string_view what, Nanos at = kNever);
 
   Link<CheckContext> context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
+  record::Position delivered_end_ = 0;
   YoungAccepts young_;
-  std::deque<record::Position> drops_;       // the latest retention limits that disks have set
-  std::map<record::Position, Loss> losses_;  // by their first positions
+  std::deque<record::Position> drops_;  // the latest retention limits that disks have set
+  Losses lost_;
+  std::map<NodeId, Disk> disks_;
+  std::deque<record::Holding> read_backs_;  // waiting for their entries to reach delivered_
 };
 
 }  // namespace kestrel::verify

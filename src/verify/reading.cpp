@@ -170,7 +170,9 @@ void Reading::on_fault(const record::Fault& fault) {
   context_.situation.on_fault(fault);
   deliveries_->on_fault(fault);
   membership_.on_fault(fault);
-  if (keeps_log_) refill_.on_fault(fault);
+  if (!keeps_log_) return;
+  refill_.on_fault(fault);
+  if (disks_harmed(fault) != 0) durability().on_replaced(disks_harmed(fault), refill_.copies());
 }
 
 // A resume begins with a power cycle, which must not excuse what the part before it left undone.
@@ -186,15 +188,19 @@ void Reading::end_part(Nanos at) {
 
 void Reading::on_holding(const record::Holding& holding) {
   if (!keeps_log_) return;
-  Durability& durability = dynamic_cast<AgreedOrder&>(*deliveries_).durability();
-  if (holding.kind == record::Holding::Kind::dropped) durability.on_dropped(holding.end, refill_.unheld());
-  refill_.on_holding(holding);
-  if (holding.kind == record::Holding::Kind::inventory) durability.on_inventory(refill_.unheld());
+  if (holding.kind == record::Holding::Kind::dropped) {
+    refill_.catch_up();
+    durability().on_holding(holding, refill_.copies());
+    refill_.on_holding(holding);
+  } else {
+    refill_.on_holding(holding);
+    durability().on_holding(holding, refill_.copies());
+  }
 }
 
-const BlockDigests& Reading::accepted() const {
-  return dynamic_cast<AgreedOrder&>(*deliveries_).durability().accepted();
-}
+Durability& Reading::durability() const { return dynamic_cast<AgreedOrder&>(*deliveries_).durability(); }
+
+const BlockDigests& Reading::accepted() const { return durability().accepted(); }
 
 void Reading::on_attempts(std::span<const record::Attempt> attempts) {
   context_.load.add(attempts);

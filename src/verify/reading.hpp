@@ -18,6 +18,8 @@ class StateSaver;
 
 namespace kestrel::verify {
 
+class Durability;
+
 class Reading {
  public:
   Reading(const vehicle::Vehicle& vehicle, std::string protocol, record::Position log_from);
@@ -54,7 +56,7 @@ class Reading {
 
  private:
   void end_part(Nanos at);
-
+  [[nodiscard]] Durability& durability() const;
   void keep(BusId bus);
 
   std::string protocol_;

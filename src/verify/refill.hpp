@@ -23,8 +23,10 @@ class Refill {
   // Call whenever the situation has changed, and at next_due().
   void update();
   [[nodiscard]] Nanos next_due() const { return next_due_; }
-  // What leads up to an accepted message, and is on no computer: from each first position to its end.
-  [[nodiscard]] std::map<record::Position, record::Position> unheld() const;
+  // As of the last call of catch_up(), which each fault and most holdings make.
+  [[nodiscard]] const Copies& copies() const { return copies_; }
+  // Brings those up to now, as things stood until now.
+  void catch_up();
 
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,
@@ -42,8 +44,6 @@ class Refill {
 
   void take_delivered(NodeId node);
   void take_accepted(Position first, Position end);
-  // Brings copies_ up to now, as things stood until now.
-  void catch_up();
   // What the ideal refill takes next, if there is anything.
   [[nodiscard]] std::optional<Position> next_to_copy() const;
   // A full disk refuses the write, so the entry only waits for it in memory.

@@ -53,6 +53,8 @@ struct Finding {
   KESTREL_SAVED(claimed, waived, tested, of_other_rules, breaches, first);
 };
 
+using Findings = std::array<Finding, kPromiseNames.size()>;
+
 struct Tally {
   std::uint64_t submitted = 0;
   std::uint64_t accepted = 0;
@@ -108,7 +110,7 @@ struct Crossings {
 };
 
 struct Verdict {
-  std::array<Finding, kPromiseNames.size()> findings;
+  Findings findings;
   BreachTimes breach_times;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class

@@ -158,9 +158,13 @@ TEST_F(LongLog, SoonFindsTheSegmentsThatWereCutWhileItWasOff) {
   DiskLog log(medium);
   log.scrub();  // as before its first list
   EXPECT_EQ(log.synced_below(8200).value_or(Range{}).end, 8190);
+  EXPECT_TRUE(log.may_hold_less());
   log.scrub();
+  EXPECT_TRUE(log.may_hold_less()) << "the others have yet to count what it now lists";
   EXPECT_EQ(log.synced_below(200).value_or(Range{}).end, 190);
   expect_true_claims(log, medium);
+  log.scrub();
+  EXPECT_FALSE(log.may_hold_less());
 }
 
 TEST_F(LongLog, FindsDamageByReadingAndByScrubbingAndTakesARefill) {

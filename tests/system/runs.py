@@ -17,6 +17,6 @@ def json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
 
 
-def page_data(kestrel, folder):
-    kestrel("report", folder)
+def page_data(kestrel, folder, *options):
+    kestrel("report", folder, *options)
     return json.loads(re.search(r'id="data">(.*?)</script>', (folder / "report.html").read_text(), re.S)[1])

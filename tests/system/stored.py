@@ -1,10 +1,12 @@
 """For tests of what commands do to a run's folder."""
 
 import contextlib
+import ctypes
 import json
 import os
 import re
 import shutil
+import struct
 import sys
 
 from preload import preload
@@ -32,6 +34,29 @@ def unmark(run):
     """As 0.4.0 left its disks."""
     for mark in list(run.glob("disks/*/*.lineage")):
         mark.unlink()
+
+
+def seal_block(segment, offset):
+    """Gives the block at that offset of these bytes the checksum of its contents."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    (size,) = struct.unpack_from("<I", segment, offset + 4)
+    covered = bytes(segment[offset + 16 : offset + size])
+    struct.pack_into("<Q", segment, offset + 8, xxh3(covered, len(covered), offset))
+
+
+def forge_entry(file):
+    """Flips a bit of an early message, and mends the checksum. Gives that message's position."""
+    segment, offset = bytearray(file.read_bytes()), 0
+    while True:
+        size, kind, position, tag = struct.unpack_from("<4xI10xH12xQH", segment, offset)
+        if kind == 0 and size > 43 and tag & 0xFFF != 0xFFF:
+            break
+        offset += size
+    segment[offset + 43] ^= 1
+    seal_block(segment, offset)
+    file.write_bytes(segment)
+    return position
 
 
 def changed(vehicle, file, old, new):

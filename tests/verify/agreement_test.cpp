@@ -458,6 +458,15 @@ TEST_F(Durability, TheLogMayDropOnlyWhatIsPastTheRetentionLimit) {
   EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
 }
 
+TEST_F(Durability, ADropThatCameTooSoonCountsThoughItIsDueByTheEnd) {
+  holdings.push_back({now, 0, 6, kFcA, record::Holding::Kind::dropped});
+  traffic(1s);
+  vehicle().hardware.disk_retention = 50ms;
+  EXPECT_THAT(breaches(), IsEmpty());
+  vehicle().hardware.disk_retention = 500ms;
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
+}
+
 TEST_F(Agreement, CatchesAMemberThatNeverDeliversTheLastPositionAlthoughNobodyAcceptedIt) {
   view(kAll);
   drop_delivery(kSun, next - 1);

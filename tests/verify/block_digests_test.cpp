@@ -51,6 +51,34 @@ TEST(BlockDigests, SayWhatTheyCouldNotCompare) {
   EXPECT_EQ(compared(all_but(kEnd), kEnd, 8000).uncompared(), 192);
 }
 
+record::EntrySum sum_of(Position first, Position end, Position wrong = kEnd) {
+  record::EntrySum sum;
+  for (Position position = first; position < end; ++position)
+    sum.add(position, entry_at(position == wrong ? 0 : position).hash_at(position));
+  return sum;
+}
+
+TEST(BlockDigests, CompareASumOfWholeSpansOrOfTheNewestPositions) {
+  const BlockDigests digests = all_but(kEnd);
+  for (const auto& [first, end] :
+       {std::pair<Position, Position>{8192, 16'384}, {5000, 8192}, {0, kEnd - 7}, {kEnd - 99, kEnd - 3}}) {
+    EXPECT_EQ(digests.compare(first, end, sum_of(first, end)).value().count, 0);
+    EXPECT_EQ(digests.compare(first, end, sum_of(first, end, first + 9)).value().first, first + 9);
+  }
+  EXPECT_FALSE(digests.compare(8192, 9000, sum_of(8192, 9000)));
+  EXPECT_FALSE(digests.compare(kEnd - 8, kEnd + 8, sum_of(kEnd - 8, kEnd + 8)));
+}
+
+TEST(BlockDigests, ForgetOnlyTheWholeSpansOfARange) {
+  BlockDigests digests = all_but(kEnd);
+  digests.forget(9000, 21'000);
+  for (const Position first : {8192, 12'288, 16'384, 20'480}) {
+    const auto changed = digests.compare(first, first + 4096, sum_of(first, first + 4096));
+    EXPECT_EQ(changed && changed->count == 0, first == 8192 || first == 20'480);
+    EXPECT_EQ(digests.holds(first + 4095), changed.has_value());
+  }
+}
+
 TEST(BlockDigests, TakeALatePosition) {
   BlockDigests digests = all_but(6000);
   digests.add(6000, entry_at(6000));
@@ -61,7 +89,7 @@ TEST(BlockDigests, TakeALatePosition) {
 
 TEST(BlockDigests, ForgetOnlyWhatTheDisksHaveDropped) {
   BlockDigests digests = all_but(kEnd);
-  digests.forget_before(409'600);
+  digests.forget(0, 409'600);
   EXPECT_FALSE(digests.holds(409'599));
   EXPECT_EQ(compared(digests, 409'600, 409'600).changed().first, 409'600);
   EXPECT_EQ(compared(digests, kEnd, 409'601).missing(0).count, 1);

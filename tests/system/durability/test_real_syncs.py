@@ -7,6 +7,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import pytest
+from preload import preload
+from sketches import crash, write_scenario
 
 SCENARIO = """
 duration_s = 4
@@ -100,3 +102,18 @@ def test_no_accept_comes_before_its_copies_are_really_synced(
     copies, failures = copies_at_each_accept(log)
     assert bool(failures) == bool(failing)
     assert copies.total() > 1000 and min(copies) >= 2, copies
+
+
+def test_a_restart_does_not_move_the_date_of_a_real_failure(kestrel, history_of, six, tmp_path):
+    """The failure is dated from the first quiet sync that it covers, up to 30 ms before it is found."""
+    failing = os.environ | preload("two_bad_disks", tmp_path) | {"FAILING": "fdatasync", "GOOD_CALLS": "12"}
+
+    def first_failure_ms(restart_ms):
+        scenario = write_scenario(tmp_path, 0.6, crash("camera", 10, restart_after_ms=restart_ms - 10))
+        kestrel("run", six, scenario, "--out", tmp_path / "run", env=failing, status=None)
+        faults = history_of(tmp_path / "run", "--event", "fault")
+        return min(line["t"] for line in faults if line["kind"] == "sync_fail") / 1000
+
+    undisturbed = first_failure_ms(590)
+    assert 50 < undisturbed < 500
+    assert [first_failure_ms(undisturbed + later) for later in (10, 15, 20)] == [undisturbed] * 3

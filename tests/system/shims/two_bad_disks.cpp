@@ -1,7 +1,9 @@
-// Preloaded by test_founding.py. The call that FAILING names fails on the logs of the first two nodes.
+// The call that FAILING names fails on the logs of the first two nodes. With GOOD_CALLS, so many work first
+// in each process.
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -15,8 +17,11 @@ bool fails(int fd, std::string_view call) {
   const std::string disk = path.parent_path().filename();
   const bool struck = call == std::getenv("FAILING") && path.extension() == ".klog" &&
                       (disk == "node-00" || disk == "node-01");
-  if (struck) errno = EIO;
-  return struck;
+  static std::atomic<long> calls = 0;
+  const char* good = std::getenv("GOOD_CALLS");
+  if (!struck || (good != nullptr && calls++ < std::stol(good))) return false;
+  errno = EIO;
+  return true;
 }
 
 }  // namespace

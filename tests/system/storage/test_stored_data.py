@@ -1,13 +1,12 @@
 """No command destroys or changes stored data unasked, and a refusal changes nothing."""
 
-import ctypes
 import os
 import shutil
 import struct
 import sys
 
 import pytest
-from stored import RIGS, changed, files_in, gather, spread, with_program
+from stored import RIGS, changed, files_in, gather, seal_block, spread, with_program
 
 QUICK = ["--duration", 0.1]
 
@@ -57,13 +56,10 @@ def test_a_resume_on_a_damaged_record_changes_nothing(kestrel, six, run):
 
 
 def test_a_resume_on_a_disk_of_a_later_version_changes_nothing(kestrel, six, run):
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
     segment = run / "disks/node-01/00000000.klog"
     data = bytearray(segment.read_bytes())
-    (size,) = struct.unpack_from("<I", data, 4)
     struct.pack_into("<H", data, 16, 99)
-    struct.pack_into("<Q", data, 8, xxh3(bytes(data[16:size]), size - 16, 0))
+    seal_block(data, 0)
     segment.write_bytes(data)
     before = files_in(run)
     assert "version" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
