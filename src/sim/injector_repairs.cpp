@@ -46,12 +46,15 @@ Injector::Miss Injector::repair(const Fault& fault) {
   const auto tail = std::ranges::stable_partition(open_, others);
   const std::vector<Open> ended(tail.begin(), tail.end());
   open_.erase(tail.begin(), tail.end());
+  std::vector<record::Fault> endings;
   for (const Open& open : ended) {
     record::Fault noted = line(open.fault);
     noted.ends = std::exchange(noted.kind, FaultKind::repair);
     if (open.fault.kind != FaultKind::force) write_down(open.fault, noted);
+    if (!open.fault.segment && open.fault.kind != FaultKind::force) endings.push_back(noted);
     open.end();
   }
+  restate_after(endings);
   // What was on both buses stays on the one that was not repaired.
   for (const Open& open : ended) {
     if (fault.bus == BusChoice::both || open.fault.bus != BusChoice::both) continue;
@@ -60,6 +63,28 @@ Injector::Miss Injector::repair(const Fault& fault) {
     if (!is_open(rest)) strike_wire(rest);
   }
   return ended.empty() ? Miss("no such fault without for_ms is in force") : std::nullopt;
+}
+
+// A line of the record ends every fault that looks alike there: two babbles of a node, or a real mishap and
+// an injected one. So those that go on are written down again.
+void Injector::restate_after(const std::vector<record::Fault>& endings) {
+  const auto restate = [&](record::Fault lasting) {
+    const auto ends_it = [&](const record::Fault& ending) {
+      return ending.repairs(lasting) || (ending.kind == FaultKind::resume &&
+                                         lasting.kind == FaultKind::pause && lasting.node == ending.node);
+    };
+    lasting.at = engine_.now();
+    if (lasting.until > lasting.at && std::ranges::any_of(endings, ends_it)) recorder_.add(lasting);
+  };
+  for_each_node(vehicle_.all_nodes(), [&](NodeId id) {
+    const Node& node = nodes_[id];
+    for (const Stall& stall : node.stalls) restate(stall.line);
+    if (node.stopped_from_outside) restate({.kind = FaultKind::pause, .node = id});
+    if (node.medium_fails) restate({.kind = FaultKind::sync_fail, .node = id});
+  });
+  for (const Open& open : open_) {
+    if (open.fault.kind == FaultKind::sync_fail) restate(line(open.fault));
+  }
 }
 
 Injector::Miss Injector::restart(const Fault& fault, vehicle::Random& random) {

@@ -148,3 +148,26 @@ def test_what_cannot_be_done_is_refused_with_its_cause(kestrel, six, tmp_path, f
     scenario = tmp_path / "scenario.toml"
     scenario.write_text("fault = [{%s}]" % fault)
     assert cause in kestrel("run", six, scenario, "--out", tmp_path / "run", status=2).stderr
+
+
+def test_a_babble_that_outlasts_the_repair_of_another_is_still_recorded(run):
+    history, summary, _ = run(
+        'kind = "babble", node = "camera", own_frames = true, at_ms = 20',
+        'kind = "babble", node = "camera", bus = "b", at_ms = 50',
+        'kind = "repair", ends = "babble", node = "camera", bus = "b", at_ms = 60',
+    )
+    assert [line["kind"] for line in faults(history, "babble", "repair")][2:] == ["repair", "babble"]
+    assert summary["violations"] == 0
+
+
+@pytest.mark.parametrize("kind", ["babble", "pause"])
+def test_a_babble_goes_on_when_a_later_fault_ends(kestrel, six, tmp_path, kind):
+    vehicle, scenario = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\nguardian = false\n")
+    scenario.write_text(
+        'duration_s = 0.1\nfault = [{kind = "babble", node = "camera", at_ms = 20, for_ms = 50},'
+        f'{{kind = "{kind}", node = "camera", at_ms = 21, for_ms = 1}}]'
+    )
+    kestrel("run", vehicle, scenario, "--in-process", "--out", tmp_path / "run", status=None)
+    # 50 ms hold about 380 of its frames on each bus, and the first 2 ms about 15.
+    assert kestrel("export", tmp_path / "run", "--format", "candump").stdout.count("can0 000#") > 300
