@@ -17,6 +17,6 @@ A flag for "resumed" would have missed the second resume.
 A shard that was first resumed without a ledger had no count, ever after (merge-passes-a-stale-shard-that-had-no-ledger); it now takes one from its vehicles' records. One whose vehicles are all new still has none.
 The tests are `test_a_shard_without_vehicles_need_not_be_resumed` and `test_shards_of_a_fleet_that_ran_whole_resume_in_step`.
 
-**Open,** from a further tester (merge-refuses-a-grown-fleet). A fleet that grew at a resume, and is then sharded, can have a shard of younger vehicles, which counts as behind until it is resumed once more.
-Counting by the oldest vehicle fails in a shared folder, where its shard may or may not have gone first, and would pass a stale shard. The refusal is the lesser harm.
-`test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards` is expected to fail.
+**A further tester** found merge-refuses-a-grown-fleet. A fleet that grew at a resume, and was then sharded, could have a shard of younger vehicles, which counted as behind.
+Counting by the oldest vehicle fails in a shared folder, where its shard may or may not have gone first. So the fleet's `newcomers.txt` says how many parts each younger vehicle missed.
+The test is `test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards`.

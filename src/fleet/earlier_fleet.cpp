@@ -18,6 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Each line has a vehicle, and the least and most parts that its fleet flew without it. The last one counts.
+constexpr const char* kNewcomers = "newcomers.txt";
+
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
 
 // `shelf` is made when it is first needed.
@@ -116,15 +119,29 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
 shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> items) {
   constexpr shard::Resumes kUnknown{0, 1'000'000};
   shard::Resumes known{kUnknown.most, 0};
+  std::map<std::uint64_t, shard::Resumes> missed;
+  std::ifstream newcomers(spec.folder / kNewcomers);
+  for (std::uint64_t item = 0; newcomers >> item;) newcomers >> missed[item].least >> missed[item].most;
   for (const std::uint64_t item : items) {
     const std::filesystem::path run = spec.folder / folder_name(item);
     if (!store::holds_run(run)) continue;
     const std::vector<record::Part> parts = record::Reader(run).parts();
-    known.least =
-        std::min(known.least, static_cast<int>(std::ranges::count_if(parts, &record::Part::finished)));
-    known.most = std::max(known.most, static_cast<int>(parts.size()));
+    const auto finished = static_cast<int>(std::ranges::count_if(parts, &record::Part::finished));
+    known.least = std::min(known.least, missed[item].least + finished);
+    known.most = std::max(known.most, missed[item].most + static_cast<int>(parts.size()));
   }
   return known.least <= known.most ? known : kUnknown;
+}
+
+void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items) {
+  const fs::path file = spec.folder / kNewcomers;
+  if (!spec.resume && !exists(file)) return;
+  std::optional<shard::Resumes> missed;
+  for (const std::uint64_t item : items) {
+    if (spec.resume && store::holds_run(spec.folder / folder_name(item))) continue;
+    if (!missed) missed = spec.resume ? next_resume(spec, items) : shard::Resumes{};
+    std::ofstream(file, std::ios::app) << fmt::format("{} {} {}\n", item, missed->least, missed->most);
+  }
 }
 
 fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {

@@ -14,6 +14,9 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items);
 // Which resume their next part is, by their records.
 shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> items);
 
+// Remembers for next_resume() which of these vehicles begin at a resume.
+void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items);
+
 // Moves to DIR/earlier/NNN whatever could pass for a result of the fleet that is to run these vehicles.
 // Returns that folder, if one was needed.
 std::filesystem::path set_aside(const Spec& spec, std::span<const std::uint64_t> items);

@@ -47,6 +47,7 @@ class Fleet {
     // Shards may share a folder, so each is reached through its own ledger.
     desk_.emplace(ledger_ ? ledger_->path() : spec.folder);
     shelf_ = set_aside(spec, items_);
+    note_newcomers(spec, items_);
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();

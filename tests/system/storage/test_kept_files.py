@@ -4,7 +4,6 @@ import os
 import shutil
 
 import pytest
-from known import known_breach
 from stored import changed, files_in, spread, with_program
 
 QUICK = ["--duration", 0.1]
@@ -36,16 +35,14 @@ def test_shards_of_a_fleet_that_ran_whole_resume_in_step(kestrel, six, tmp_path)
         kestrel("merge", tmp_path, status=status)
 
 
-@pytest.mark.known_failure("a younger vehicle has had fewer parts")
 def test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards(kestrel, six, tmp_path):
     fleet = "fleet", six, *QUICK, "--out", tmp_path, "--vehicles"
     kestrel(*fleet, 1)
     for shard in [], ["--shard", "1/2"], ["--shard", "2/2"]:
         kestrel(*fleet, 2, "--resume", *shard)
-    result = kestrel("merge", tmp_path, status=None)
-    assert result.returncode == 0 or "has been resumed less often" in result.stderr, result.stderr
-    with known_breach():
-        assert result.returncode == 0
+    kestrel("merge", tmp_path)
+    kestrel(*fleet, 2, "--resume", "--shard", "1/2")
+    assert "shard 2/2 has been resumed less often" in kestrel("merge", tmp_path, status=2).stderr
 
 
 def test_a_shard_without_vehicles_need_not_be_resumed(kestrel, six, tmp_path):
