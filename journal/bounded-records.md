@@ -55,6 +55,11 @@ What is left of the last is mostly the listing of the folder, which is how a del
 
 A computer that sent nothing never learnt that its backlog was safe, since only its own accepts told its disk so. The stack now tells the disk after each failed sync.
 
+Six hours still ended with 9% more memory than ten minutes. To find out why in a minute, we restarted the group twice a second and compared two checkpoints member by member, which their stored names allow.
+Five tables had a row for every restart, and each now forgets what can no longer be asked about. Worse, no undelivered message was forgotten while any node was stalled, in case that node delivered it later.
+With a node cut off for good, that grew without end, and every sweep read it all. A stalled node can hold only what was under way as it stalled, so the checker now keeps a minute on each side of that.
+`ManyRestarts.LeaveNothingBehindUnderARetentionLimit` and `LongStall.MayEndWithAMessageThatTheOthersLostHoursAgo` test the two sides.
+
 ## Counters
 
 An era outgrows its 2³⁰ positions in two days, the log's length passes 2³² in a week, and a message number wraps in 17 days. `tests/campaign/wraps_test.cpp` starts all three just short of that, with a year on each node's clock, and aims six faults at eight instants around the crossing.

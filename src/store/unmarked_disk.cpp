@@ -20,6 +20,7 @@ constexpr record::Position kWidestHole = 1 << 16;
 constexpr record::Position kMostUndelivered = 1 << 12;
 constexpr Nanos kLongestLostTail = std::chrono::milliseconds(500);
 constexpr std::size_t kSamplesAnEra = 64;
+constexpr std::size_t kErasKept = 256;  // even if the retention limit has passed them
 
 std::uint64_t sample_of(const record::HistoryEntry& entry) {
   return std::bit_cast<std::uint64_t>(entry.data);
@@ -85,6 +86,8 @@ void KnownEras::on_holding(const record::Holding& holding) {
   if (holding.kind != record::Holding::Kind::dropped) return;
   const auto kept = samples_.lower_bound(era_at(holding.end));
   if (kept != samples_.begin()) samples_.erase(std::next(samples_.begin()), kept);
+  while (delivered_.size() > kErasKept && std::next(delivered_.begin())->first < era_at(holding.end))
+    forgotten_ = delivered_.extract(std::next(delivered_.begin())).key();
 }
 
 void KnownEras::on_fault(const record::Fault& fault) {
@@ -118,6 +121,8 @@ bool KnownEras::may_have(const Stretch& stretch) const {
     return meet(stretch, next->second) &&
            (lost_tail_after(era) || stretch.last <= next->second.last + kMostUndelivered);
   }
+  // The retention limit has passed it, so nothing there will be used.
+  if (next != delivered_.begin() && era <= forgotten_) return true;
   if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
   const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;

@@ -66,8 +66,8 @@ class KnownEras final : public record::Observer {
   [[nodiscard]] bool is_all_dropped(record::Position retained_from, const vehicle::Vehicle& vehicle) const;
 
   // A reader tells of all the parts, wherever it begins.
-  KESTREL_SAVED_EXCEPT((learnt_, open_ends_, killed_at_, unfinished_), delivered_, samples_, latest_, cut_in_,
-                       last_delivery_, part_accept_, safe_accept_, new_part_);
+  KESTREL_SAVED_EXCEPT((learnt_, open_ends_, killed_at_, unfinished_), delivered_, samples_, latest_,
+                       forgotten_, cut_in_, last_delivery_, part_accept_, safe_accept_, new_part_);
 
  private:
   [[nodiscard]] bool lost_tail_after(std::uint32_t era) const;
@@ -76,6 +76,7 @@ class KnownEras final : public record::Observer {
   std::map<std::uint32_t, Stretch> learnt_;
   std::map<std::uint32_t, std::map<record::Position, std::uint64_t>> samples_;  // each era's first messages
   std::uint32_t latest_ = 0;
+  std::uint32_t forgotten_ = 0;             // the eras after the first and up to this one
   std::set<Nanos> open_ends_;               // of parts that were killed, and where a part's info was amended
   std::set<std::uint32_t> cut_in_;          // the latest era wherever a resume followed a kill
   std::map<std::size_t, Nanos> killed_at_;  // by the length of the part's lineage

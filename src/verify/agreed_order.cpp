@@ -11,6 +11,8 @@ using Description = CheckContext::Description;
 
 // Settled positions are kept this far back from the newest, and this far around where a stalled node is.
 constexpr Position kKeptPositions = 4096;
+// A sender may learn of an accept in one of these after it has been away for many restarts.
+constexpr std::size_t kMostFreeHoles = 1024;
 constexpr Nanos kEarlyAcceptWait = std::chrono::milliseconds(400);
 
 }  // namespace
@@ -274,6 +276,9 @@ void AgreedOrder::forget_pages() {
              return first + kKeptPositions > pin && first < pin + kKeptPositions;
            });
   });
+  // No node can go on into a hole once what leads up to it is forgotten.
+  std::erase_if(holes_, [&](const auto& hole) { return !pages.contains((hole.second - 1) / kPageSlots); });
+  while (free_holes_.size() > kMostFreeHoles) free_holes_.erase(free_holes_.begin());
 }
 
 // Positions are judged in order, so one long deadline keeps all that follow it waiting.
@@ -293,6 +298,7 @@ void AgreedOrder::sweep() {
   settle(now);
   timeliness_.settle_slow_accepts(now);
   forget_pages();
+  limits_.settle(now - kRemembered);
   keep_what_is_needed(now);
 }
 

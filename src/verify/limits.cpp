@@ -7,6 +7,7 @@ namespace kestrel::verify {
 namespace {
 
 constexpr Nanos kLateStart = std::chrono::milliseconds(50);
+constexpr std::size_t kMostRestartsKept = kMaxNodes;
 
 }  // namespace
 
@@ -42,9 +43,21 @@ void Limits::on_restart(record::Position position, NodeSet members) {
     restarts_[position] = {situation.now(), waits_until, missing, old_};
 }
 
+// Only the first that is past the limit is reported, but a stalled node may yet show that it was no restart.
+void Limits::settle(Nanos before) {
+  std::size_t kept = 0;
+  std::erase_if(restarts_, [&](const auto& one) {
+    return one.second.at < before && (!is_past_limit(one.second) || ++kept > kMostRestartsKept);
+  });
+}
+
+bool Limits::is_past_limit(const Restart& restart) const {
+  return std::popcount(restart.missing | restart.old) > context_->vehicle.bound.crashes;
+}
+
 void Limits::finish() {
   for (const auto& [position, restart] : restarts_) {
-    if (std::popcount(restart.missing | restart.old) > context_->vehicle.bound.crashes)
+    if (is_past_limit(restart))
       context_->pass_limit(restart.at,
                            "the group restarted with more than f computers missing or on an old disk");
   }

@@ -20,6 +20,8 @@ class Limits {
   void on_gap_closed(record::Position position) { restarts_.erase(position); }
   // Adds the limit to each later breach of a promise that holds "always".
   void finish();
+  // Forgets the restarts before then that can no longer matter.
+  void settle(Nanos before);
 
   KESTREL_SAVED_EXCEPT((context_, computers_), old_, started_at_, restarts_);
 
@@ -32,6 +34,8 @@ class Limits {
 
     KESTREL_SAVED(at, waits_until, missing, old);
   };
+
+  [[nodiscard]] bool is_past_limit(const Restart& restart) const;
 
   Link<CheckContext> context_;
   NodeSet computers_;

@@ -126,17 +126,28 @@ void Submits::sweep() {
   const Nanos horizon = context_->situation.now() - kKept;
   // A stalled node may still deliver what nobody else did, or have done so just before it crashed.
   const Timeline& timeline = context_->situation.timeline();
-  const bool stalled = (context_->vehicle.all_nodes() & timeline.throughout(horizon, horizon).alive &
-                        ~timeline.throughout(horizon, kNever).correct) != 0;
+  const Conditions then = timeline.throughout(horizon, horizon);
+  const NodeSet stalled =
+      context_->vehicle.all_nodes() & then.alive & ~timeline.throughout(horizon, kNever).correct;
+  for_each_node(then.correct, [&](NodeId node) { correct_at_[node] = horizon; });
+  // That is only what was under way as it stalled. Otherwise a lasting fault would keep messages without end.
+  const auto is_at_stalled_node = [&](const Message& message) {
+    bool found = stalled != 0 && message.ended > horizon - kRemembered;
+    for_each_node(stalled, [&](NodeId node) {
+      found |= message.submitted - kRemembered < correct_at_[node] &&
+               correct_at_[node] < message.ended + kRemembered;
+    });
+    return found;
+  };
   for (Stream& stream : streams_) {
     std::vector<Message>& messages = stream.messages;
     const auto last = std::find_if(messages.rbegin(), messages.rend(),
                                    [&](const Message& message) { return message.first_delivered < horizon; });
-    const Nanos overtaken = stalled || last == messages.rend() ? kLongAgo : last->submitted;
+    const Nanos overtaken = last == messages.rend() ? kLongAgo : last->submitted;
     std::erase_if(messages, [&](const Message& message) {
       if (message.ended >= horizon) return false;
-      return message.delivered() ? message.first_delivered < horizon
-                                 : message.refused() || message.submitted < overtaken;
+      if (message.delivered()) return message.first_delivered < horizon;
+      return message.refused() || (message.submitted < overtaken && !is_at_stalled_node(message));
     });
   }
 }

@@ -61,7 +61,7 @@ class Submits {
   [[nodiscard]] std::string line(const Message& message) const;
   void after_loading() { streams_.resize(context_->vehicle.streams.size()); }
 
-  KESTREL_SAVED_EXCEPT((context_), owed_, streams_);
+  KESTREL_SAVED_EXCEPT((context_), owed_, streams_, correct_at_);
 
  private:
   struct Stream {
@@ -80,6 +80,7 @@ class Submits {
   Link<CheckContext> context_;
   std::vector<Message> owed_;
   std::vector<Stream> streams_;
+  std::array<Nanos, kMaxNodes> correct_at_{};  // last, as far as the sweeps have seen
 };
 
 }  // namespace kestrel::verify

@@ -52,6 +52,10 @@ bool Unknowns::judge(const Unknown& unknown) {
 
 void Unknowns::sweep() {
   std::erase_if(open_, [&](const Unknown& unknown) { return judge(unknown); });
+  // Whatever is still to be judged asks only whether there has been a restart since some time.
+  while (restarts_.size() > 1 &&
+         std::next(restarts_.begin())->second < context_->situation.now() - kRemembered)
+    restarts_.erase(restarts_.begin());
 }
 
 }  // namespace kestrel::verify

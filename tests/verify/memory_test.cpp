@@ -39,6 +39,53 @@ TEST_F(LongDeadline, BlamesNoNodeThatWasDead) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+// One node is paused nearly all the time, and so might yet deliver the messages that the others have lost.
+class ManyRestarts : public StoryTest {
+ protected:
+  void go_on(int restarts) {
+    for (; restarts > 0; --restarts) {
+      const Position first = next;
+      faults.push_back({.at = now, .until = now + 400ms, .kind = vehicle::FaultKind::pause, .node = kSun});
+      view(kAll & ~only(kSun));
+      send(kRate);
+      wait(300ms);
+      for (const NodeId node : {kFcA, kFcB, kFcC})
+        holdings.push_back({now, 0, first, node, record::Holding::Kind::dropped});
+      submit(kRate);
+      wait(1us);
+      power_cycle();
+    }
+  }
+};
+
+TEST_F(ManyRestarts, LeaveNothingBehindUnderARetentionLimit) {
+  vehicle().hardware.disk_retention = 100ms;
+  go_on(1000);
+  const std::size_t earlier = saved_bytes();
+  go_on(3000);
+  EXPECT_LT(saved_bytes(), earlier + 3000);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+using LongStall = StoryTest;
+
+TEST_F(LongStall, MayEndWithAMessageThatTheOthersLostHoursAgo) {
+  wait(1000s);
+  const record::Event lost = submit(kRate);
+  const Position position = next;
+  faults.push_back({.at = now, .until = now + 2h, .kind = vehicle::FaultKind::pause, .node = kSun});
+  deliver(only(kSun), position, {lost.data, lost.stream, lost.size, true}, 2h);
+  members = 0;
+  wait(1us);
+  for_each_node(kAll & ~only(kSun), [&](NodeId node) { crash(node); });
+  wait(1ms);
+  for_each_node(kAll & ~only(kSun), [&](NodeId node) { restart(node); });
+  restart_group(kAll & ~only(kSun));
+  traffic(200s);
+  now = lost.at + 2h + 1ms;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 using MessageNumber = StoryTest;
 
 // The only breach is the jump that takes the stream there.

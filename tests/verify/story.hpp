@@ -160,8 +160,7 @@ class Story {
     deliveries.erase(deliveries.begin() + (&delivery(node, position) - deliveries.data()));
   }
 
-  [[nodiscard]] Verdict judge() const {
-    Checker checker(info_);
+  void tell(Checker& checker) const {
     for (const record::Part& part : parts) checker.on_part(part);
     record::Sequencer sink({&checker});
     std::multimap<Nanos, std::function<void()>> lines;
@@ -173,6 +172,20 @@ class Story {
       lines.emplace(one.by.at - Nanos{deliveries_first ? 1 : 0}, [&] { sink.add(one.by, {&one.entry, 1}); });
     for (const auto& [at, add] : lines) add();
     sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = counters});
+  }
+
+  // Of all that the checker remembers at the end.
+  [[nodiscard]] std::size_t saved_bytes() const {
+    Checker checker(info_);
+    tell(checker);
+    record::Checkpoint checkpoint;
+    checker.fill(checkpoint);
+    return checkpoint.checker.size();
+  }
+
+  [[nodiscard]] Verdict judge() const {
+    Checker checker(info_);
+    tell(checker);
     const auto scan = [&](const RecoveredLog::Visit& visit) {
       for (const auto& [position, entry] : log) {
         visit(position, entry);
