@@ -88,7 +88,20 @@ We took that for a cure, and were wrong. A third tester aimed at four vehicles, 
 - The sender's later frames of the true stream are void at the readers. They then have fewer frames than the veto counts, which looks like a missed frame.
 - With 48 nodes, up to 45 bystanders veto in turn, which takes 5 ms. That probably outlasts the readers' wait.
 
-A veto that lists its sender's streams would cure the second. The others need an objection to wake the owner, and only the owner.
+The third guess was wrong: the readers did wait. The owner had given its log up by the time its first veto won the bus, and so never sent the complete one.
+
+| change | of those 41, still delivered |
+| --- | --- |
+| A node speaks whenever it has both a hopeless log and an objection, in either order. It loads its complete veto when it gives its log up, at the latest. The veto has a bit for each stream. | 4 |
+| A second sum replaces those bits, and a stale vouch no longer hides a later fork. | 0 |
+
+The bits lost because the sender may truly have sent the other stream too. One veto for each stream would be exact, but a guardian passes two in a beat. A Bloom filter of 22 bits
+would miss about one in three with eight frames. So the veto now has two sums of its frames' hashes, one of them weighted by stream, as RAID 6 has. A reader counts the void frames that follow a gap. If those
+and one more make up the sender's number, it can lack frames of one stream only, and the sums must differ by that stream's ratio. The second sum cost the veto 16 bits of its seal. A stale veto
+that fits by chance can only restart the group, and a node rinses its vetoes away before it rejoins.
+
+Two of the four had a cause that nobody had guessed, and which applies to wrong bytes too. A vouch that was loaded during the misread frame still matches the sender's log. It completed a majority for
+the earlier prefix, and any confirmation made the sender forget who had differed. A difference now stands until as much has been confirmed.
 
 The new vetoes moved two stored inputs for the worse. `inquiries-starve-the-refill` has 27 needless `unknown`s on its own seed, where it had 5. Over 40 seeds, 32 have some, against 33 before.
 A plan that is past Durability's limit, with the first computer flapping, now keeps its data on its own seed, but has a late rejoin. Both are chance: of 20 seeds, 17 lose data and 8 rejoin late, against 18 and 5 before. Of 800 relentless seeds, an earlier form of the change failed 24, against 23.

@@ -93,6 +93,20 @@ TEST(Chain, ANodeWithAnotherLogConfirmsNothingAndFindsOut) {
   EXPECT_TRUE(odd.chain.hopeless());
 }
 
+TEST(Chain, StaleVouchesDoNotHideALaterFork) {
+  Log most;
+  Log odd;
+  for (Log* log : {&most, &odd}) log->admit(kSensor);
+  const std::array stale{most.vouch(0), most.vouch(2)};
+  most.admit(0);
+  odd.admit(1);
+  odd.chain.on_vouch(0, stale[0]);
+  for (const Seat seat : {1, 0}) odd.chain.on_vouch(seat, most.vouch(seat));
+  odd.chain.on_vouch(2, stale[1]);
+  EXPECT_TRUE(odd.chain.trusted());
+  EXPECT_TRUE(odd.chain.hopeless());
+}
+
 TEST(Chain, AVouchThatWaitedUntilItsLengthCameRoundIsNoSignOfAFork) {
   Log log;
   log.admit(kSensor);

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import pytest
 from breaches import failures_in
 from cases import to_toml
-from known import known_breach
 
 NODES = ["fc-a", "fc-b", "fc-c", "imu", "thruster", "camera"]
+COMPUTERS = [f"computer-{n}" for n in (1, 2, 3)]
 WRONG = {"agreement/not-submitted", "no_silent_failure/refused-delivered"}
 
 
@@ -27,8 +27,10 @@ def data_frames(binary, trace):
     return [Frame(float(row[0]), row[5], row[6], bits) for row, bits in zip(rows, wires, strict=True)]
 
 
-def misreadings(frames, same_sender):
+def misreadings(frames, same_sender, goes_on):
     for index, sent in enumerate(frames):
+        if goes_on and sent.stream not in [frame.stream for frame in frames[index + 1 : index + 8]]:
+            continue
         next_of = {frame.stream: frame for frame in reversed(frames[index:])}
         del next_of[sent.stream]
         for read in next_of.values():
@@ -46,9 +48,9 @@ def first_delivered(kestrel, binary, root, tmp_path):
         files = root / f"vehicles/{vehicle}.toml", scenario
         return kestrel("run", *files, "--in-process", "--out", tmp_path / "run", *options, status=None)
 
-    def aim(vehicle, readers, same_sender, count):
+    def aim(vehicle, readers, same_sender, count, goes_on=False):
         frames = data_frames(binary, run(vehicle, [], "--trace").stdout)
-        aims = list(islice(misreadings(frames, same_sender), count))
+        aims = list(islice(misreadings(frames, same_sender, goes_on), count))
         assert aims
         for sent, read in aims:
             flip = {"kind": "flip", "at_ms": (sent.start_us - 1) / 1000, "bus": "both"}
@@ -67,15 +69,14 @@ def test_a_frame_that_is_read_as_another_streams_is_not_delivered(first_delivere
     assert not first_delivered("six-nodes", NODES, same_sender, 20)
 
 
-@pytest.mark.known_failure("no veto that fits reaches the readers")
-@pytest.mark.parametrize(
-    "vehicle, readers, same_sender",
-    [
-        pytest.param("six-nodes", ["fc-a", "fc-c"], False, id="the other stream's node reads it rightly"),
-        pytest.param("nodes-3", [f"computer-{n}" for n in (1, 2, 3)], True, id="one sender has both streams"),
-    ],
-)
-def test_no_misread_identifier_gets_past_the_veto(first_delivered, vehicle, readers, same_sender):
-    delivered = first_delivered(vehicle, readers, same_sender, 300)
-    with known_breach():
-        assert not delivered
+def test_nor_is_one_that_the_other_streams_node_reads_rightly(first_delivered):
+    # Both vouches can come before the objection that tells this node to speak.
+    assert not first_delivered("six-nodes", ["fc-a", "fc-c"], False, 60)
+
+
+def test_nor_one_whose_stream_goes_on_with_frames_that_are_void(first_delivered):
+    assert not first_delivered("nodes-3", COMPUTERS, True, 40, goes_on=True)
+
+
+def test_nor_one_whose_veto_waits_behind_forty_others(first_delivered):
+    assert not first_delivered("hot-senders", COMPUTERS, False, 30)

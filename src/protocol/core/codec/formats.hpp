@@ -191,7 +191,7 @@ inline constexpr auto kFormats = [] {
     // format                  size  check  log     label
     {Format::objection,        0,       0,  judges},
     {Format::vouch,            5,       32, judges},
-    {Format::veto,             8,       32, judges},
+    {Format::veto,             8,       16, judges},
     {Format::salted_life_sign, 1,       0,  enters},
     {Format::life_sign,        kRemote, 0,  enters},
     {Format::warning,          3,       5,  enters, "warning"},
