@@ -74,7 +74,7 @@ def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):
     script = script.partition("\n")[2].replace("arm-none-eabi-g++", "echo")
     lines = subprocess.check_output(["sh", "-c", script], cwd=root, text=True).splitlines()
     printed = {}
-    for flags, _, sources in (line.partition(" -Isrc -c ") for line in lines[:-1]):
+    for flags, _, sources in (line.partition(" -I. -Isrc -c ") for line in lines[:-1]):
         assert sources == "..." or all((root / source).exists() for source in sources.split())
         printed |= {Path(source).name: flags.split() for source in sources.split()}
     assert printed == {name: port.COMMON + more for name, more in (port.TUNED | {"...": port.SMALL}).items()}

@@ -6,11 +6,11 @@
 // every node waits longer for that. Progress ends the stall. Otherwise the log is given up in the end.
 #pragma once
 
-#include "protocol/core/plan.hpp"
+#include "protocol/core/planned.hpp"
 
 namespace kestrel::protocol::core {
 
-class Stall {
+class Stall : Planned {
  public:
   enum class State : std::uint8_t { moving, doubted, carrying };
   // What a node would lose with its log.
@@ -41,7 +41,7 @@ class Stall {
     bool hopeless = false;     // its log can have no majority
   };
 
-  explicit Stall(const Plan& plan) : plan_(plan) {}
+  explicit Stall(const Plan& plan) : Planned(plan) {}
 
   void on_progress(Nanos at) {
     moved_at_ = at;
@@ -94,7 +94,6 @@ class Stall {
   [[nodiscard]] Nanos after_last_call(Nanos stuck) const;
   [[nodiscard]] Timeouts once_heard(Timeouts timeouts, const Channel& channel, Stake stake) const;
 
-  const Plan& plan_;
   SeatSet standing_ = 0;
   int anchors_ = 0;  // since the last carry
   Nanos moved_at_{};

@@ -10,9 +10,9 @@
 
 namespace kestrel::protocol::core {
 
-class Frontier {
+class Frontier : Planned {
  public:
-  explicit Frontier(const Plan& plan) : plan_(plan) {}
+  explicit Frontier(const Plan& plan) : Planned(plan) {}
 
   // Another node knows that this much, from the era's first position, is safe.
   void learn(Range safe) {
@@ -58,7 +58,6 @@ class Frontier {
   }
 
  private:
-  const Plan& plan_;
   Position first_ = 0;
   Position safe_ = 0;
   std::array<Position, kMaxComputers> ends_{};

@@ -8,9 +8,9 @@
 
 namespace kestrel::protocol::core {
 
-class Age {
+class Age : Planned {
  public:
-  Age(const Plan& plan, Arena& arena) : plan_(plan), repeaters_(plan, arena) {}
+  Age(const Plan& plan, Arena& arena) : Planned(plan), repeaters_(plan, arena) {}
 
   void on_new_log(Nanos at) {
     repeaters_.keep_only(0);
@@ -58,7 +58,6 @@ class Age {
   }
 
  private:
-  const Plan& plan_;
   Standstills standstills_;
   Repeaters repeaters_;
 };

@@ -1,0 +1,42 @@
+// How the core's parts hold the plan.
+//
+// Firmware that is compiled with KESTREL_CONSTANT_PLAN takes it from the header that `kestrel plan` prints.
+// The compiler then folds it into the code, which is smaller and quicker.
+#pragma once
+
+#include "protocol/core/plan.hpp"
+#ifdef KESTREL_CONSTANT_PLAN
+#include <plan.hpp>
+#endif
+
+namespace kestrel::protocol::core {
+
+#ifdef KESTREL_CONSTANT_PLAN
+struct Planned {
+  explicit Planned(const Plan& /*plan*/) {}
+
+ protected:
+  static constexpr const Plan& plan_ = plan::kPlan;
+};
+struct PlanAndTiming {
+  explicit PlanAndTiming(const Plan& given) {
+    if (&given != &plan) __builtin_trap();
+  }
+  static constexpr const Plan& plan = plan::kPlan;
+  static constexpr const Timing& timing = plan.timing;
+};
+#else
+struct Planned {
+  explicit Planned(const Plan& plan) : plan_(plan) {}
+
+ protected:
+  const Plan& plan_;
+};
+struct PlanAndTiming {
+  explicit PlanAndTiming(const Plan& given) : plan(given), timing(given.timing) {}
+  const Plan& plan;
+  const Timing& timing;
+};
+#endif
+
+}  // namespace kestrel::protocol::core
