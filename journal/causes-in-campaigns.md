@@ -17,3 +17,29 @@ A computer vouched at once for a message that the next beat would confirm too la
 It would have to wake once more in each beat, and the analysis would have to allow every class for that round. So the planner should switch it on only where a release can outlast the last beat before its deadline. That is not built.
 
 In 426, a computer that returned from a pause of 4.7 ms stood in the instant that its first vouch went, because its stall had run while it was shy. That stall should begin when its shyness ends.
+
+## Carries after an outage, and vouches after a pause
+
+With both buses dead for 1.2 ms in every 4.2, and no other fault, the group restarted on every seed. A computer that had been cut off would not carry for 8.5 ms, in case others had heard more, and so never did.
+These are restarts in 12 seeds, for that fault and for `flickering-links` (5 s).
+
+| change | dead buses | flickering links | verdict |
+| --- | --- | --- | --- |
+| none | 36 | 808 | |
+| It carries at once (8 seeds, against 24 and 2,208 in 20 s). | 8 | 1,429 | No: rejoins became late in 5 runs. |
+| It carries once every computer that stands has told of a log that is no longer. | 18 | 759 | Kept. |
+| Also, its wait for news from the others starts again when it is cut off. | 11 | 733 | Kept. |
+| Also after bursts, and for members that are no computers. | 16 | 718 | No gain. |
+
+What is left are three-way forks, which need more probes than fit between two outages.
+
+A computer that returned from a pause was shy for 3.9 ms, even if its queue held vouches that waited for its own. The others stood after 2.2 ms. It now vouches at once in that case.
+That cures `burst-after-a-cut-and-a-pause` on 4 of 4 failing seeds, and `carry-after-a-short-pause` needs no carry any more.
+
+## What the interface asks and no design can give
+
+- **An accept beside a failing disk.** A computer returns after 200 ms, and its disk is needed. A message that was delivered 35 ms before that has three syncs left of its 50 ms, so it is due 15 ms after the return.
+  One sync takes 5 of those. So 35 ms of log must be copied in 10 ms, beside new traffic, which needs a load under 22%. These were 6 of 51 failures.
+- **An exclusion after a babble without a guardian.** A cable is cut with nodes on both sides, so none can tell that it has missed frames. A babbler then holds the bus for over 20 ms.
+  No frame can tell the smaller side before its excuse has run out, and it cannot stay, since its log differs. These were 3 of 51.
+- **A removal whose 20 ms have nearly run out** when a further fault costs the quorum. A founding needs at least one sync.

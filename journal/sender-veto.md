@@ -103,5 +103,7 @@ that fits by chance can only restart the group, and a node rinses its vetoes awa
 Two of the four had a cause that nobody had guessed, and which applies to wrong bytes too. A vouch that was loaded during the misread frame still matches the sender's log. It completed a majority for
 the earlier prefix, and any confirmation made the sender forget who had differed. A difference now stands until as much has been confirmed.
 
+With the third tester's tool on fresh seeds and five vehicles, 0 of 1,595 misread identifiers are now delivered, against 18 of 450 before. Of 4,000 campaign seeds from 1300000000, the same 51 fail.
+
 The new vetoes moved two stored inputs for the worse. `inquiries-starve-the-refill` has 27 needless `unknown`s on its own seed, where it had 5. Over 40 seeds, 32 have some, against 33 before.
 A plan that is past Durability's limit, with the first computer flapping, now keeps its data on its own seed, but has a late rejoin. Both are chance: of 20 seeds, 17 lose data and 8 rejoin late, against 18 and 5 before. Of 800 relentless seeds, an earlier form of the change failed 24, against 23.

@@ -37,7 +37,7 @@ class Stall : Planned {
   // And one that stands.
   struct Stander {
     Nanos stood_at{};
-    Nanos news_at = kLongAgo;  // from another that stands
+    Nanos news_at = kLongAgo;  // from another that stands, or else it was cut off and could get none
     bool hopeless = false;     // its log can have no majority
   };
 
