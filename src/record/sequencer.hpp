@@ -53,7 +53,7 @@ class Sequencer {
   // An item's place among its node's lines.
   struct Turn {
     Nanos at = kLongAgo;
-    std::uint32_t rank = 0;  // how many the node reported earlier at that instant
+    std::uint64_t rank = 0;  // how many the node reported earlier at that instant
     bool operator==(const Turn&) const = default;
   };
 
@@ -96,7 +96,7 @@ class Sequencer {
   std::array<Turn, kMaxNodes> holding_turns_{};
   std::array<std::uint32_t, kMaxNodes> lives_{};
   std::array<Nanos, kMaxNodes> answered_at_{};  // by leaving
-  std::uint32_t fault_count_ = 0;
+  std::uint64_t fault_count_ = 0;               // with the lines of segments, which pass 32 bits in a week
   Nanos watermark_ = kLongAgo;
   Nanos released_until_ = kLongAgo;
   std::vector<Attempt> attempts_;

@@ -20,7 +20,7 @@ constexpr record::Position kWidestHole = 1 << 16;
 constexpr record::Position kMostUndelivered = 1 << 12;
 constexpr Nanos kLongestLostTail = std::chrono::milliseconds(500);
 constexpr std::size_t kSamplesAnEra = 64;
-constexpr std::size_t kErasKept = 256;  // even if the retention limit has passed them
+constexpr std::size_t kErasKept = 256;  // with their samples. Older ones go once the limit has passed them.
 
 std::uint64_t sample_of(const record::HistoryEntry& entry) {
   return std::bit_cast<std::uint64_t>(entry.data);
@@ -108,6 +108,7 @@ void KnownEras::on_delivery(const record::Delivery& delivery) {
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
   known.first = std::min(known.first, delivery.first);
   known.last = std::max<record::Position>(known.last, delivery.first + delivery.entries.size() - 1);
+  if (samples_.size() > kErasKept) samples_.erase(std::next(samples_.begin()));
   auto& samples = samples_[era];
   for (std::size_t i = 0; i < delivery.entries.size() && samples.size() < kSamplesAnEra; ++i) {
     if (!delivery.entries[i].is_view()) samples.emplace(delivery.first + i, sample_of(delivery.entries[i]));
