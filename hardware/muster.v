@@ -62,7 +62,7 @@ module muster #(
     else if (reads) header <= {header[11:0], !line};
     due <= reset || (now_due && !takes_due);
 
-    armed <= !reset && !designated && (starts && ordered ? order : armed);
+    armed <= !reset && (starts && ordered ? order : armed);
     answers <= designated ? armed : answers && (at != 0 || sends);
 
     running <= !reset && (begins || (running && !ends));

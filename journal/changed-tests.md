@@ -337,3 +337,14 @@ These await a second reader.
 | `inquiries-starve-the-refill` | **Raised:** 93 `unknown`s, for 29. | Chance. Over 10 seeds restarts fell from 54 to 24, and runs with an `unknown` from 7 to 3. |
 | `swaps-new-disk-flaps-slowly` | **Raised:** 5 late rejoins, for 4. | Not traced. All 10 seeds have late rejoins on both builds. |
 | `harsh.short-cuts-1` | **Pinned again:** one needless restart. | Three computers forked just after the other two were admitted and cut off. About one restart in 1,200 there has no excuse. |
+
+## With the muster
+
+Musters move Kestrel-9's frames, and raise its spare capacity from 15% to 21%. `tests/system/vehicles/nine-with-life-signs.toml` is Kestrel-9 with `muster = false`, and has its old histories. These changes have had no second reader yet.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| Five known failures of the corpus: three `babble-…`, `burst-after-a-cut-and-a-pause` and `attitude-behind-lost-frames` | They use that vehicle. | Their faults were timed to its frames. With musters four passed and one failed by less, though nothing had cured them. |
+| `test_refill_pace.py`, and two tests of `test_refill.py` | Likewise. | Their swaps are at the limit of its spare capacity, and would have become gentler. A new test swaps at the limit with musters. |
+| A computer's other submits on a Cortex-M4 | The limit of 7,000 instructions is held on that vehicle. With musters it is a known failure. | The run meets other frames, and one takes 10,200 instructions, most of them in the search for fragility. |
+| `Muster.IsAnsweredOncePerArming` | It now requires a slot to stay armed. | The gates' contract changed. |

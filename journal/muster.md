@@ -4,7 +4,7 @@ Life-signs take 7.7% of Kestrel-9's bus: 1,621 frames a second, of 47 bits each,
 of load, more than any other saving that we found. A *muster* gives each node a one-bit slot after a designated frame instead.
 It is only a hint. A computer calls a missing node with a frame in the log, and only the log removes it, so safety never depends on the gates.
 
-The gates' side is built, in the model and in Verilog. The protocol's side is the design at the end of this entry. Until that is built, no vehicle has musters.
+This entry has the gates' side first, and then [the protocol's](#the-protocols-side).
 
 ## The contract
 
@@ -13,7 +13,7 @@ The gates' side is built, in the model and in Verilog. The protocol's side is th
 | question | answer |
 | --- | --- |
 | When is there one? | After each *kept* frame whose 11-bit identifier is in the range of `MusterRule`. Every node's gates must have the same rule, and a monitor. Other hardware has `slots = 0`, and keeps its life-signs. |
-| Who answers? | A node whose software has armed its slot (`Wire::arm`; `arm` in the circuit). An order counts from the next start of frame. Each kept designated frame disarms the slot, and so do a reset and `disarm`. |
+| Who answers? | A node whose software has armed its slot (`Wire::arm`; `arm` in the circuit). An order counts from the next start of frame. A reset and `disarm` end it. |
 | How is it read? | Each kept designated frame gives every keeper exactly one `MusterResult` (`Output::musters`; `mustered` in the circuit). For each cable, it says whether all guards and sync bits were right, which makes the cable *sound*, and if so who answered there. With no sound cable, the muster is *void*. |
 | A crashed or paused node | A crashed node drives nothing. A paused one answers at most once more, and not at all once the guardian's watchdog has disarmed it. |
 | A deaf or cut-off node | It misses the frame, or its answer reaches nobody. With one link down, it is missing on that cable only. |
@@ -79,41 +79,95 @@ Under random traffic beside one bad cable, nodes agreed in all 2,600 runs. With 
 k = 1, 2 and 3, where the analysis allows 8, 12 and 16. The short cut across a muster equalled `every_bit` in 3,000 random runs, and the circuit equals the model over 12 million bits.
 For 48 slots it adds about 150 LUTs and 134 flip-flops (Yosys 0.69). The result takes 96 of those, and only computers need it.
 
-## The protocol's side: a design
+## The protocol's side
 
-All of this is arithmetic for Kestrel-9 at k = 2. None of it has run.
+[The manual](../docs/protocol.md#musters) has the rules. Figures are Kestrel-9's, at k = 2 and f = 2.
 
-**One muster in each period cannot prove the removal time.** A forged slot looks exactly like an answer, and beside a dead bus it costs one omission. Musters 7.5 ms apart would
+| | life-signs | musters |
+| --- | --- | --- |
+| the protocol's share of the bus | 19.4% | 13.8% |
+| 60 s of `one-bus-edge.toml` | 7,600 messages a second are too many | 8,000 are carried, and bulk takes at most 68 ms |
+| bounds under `crashes`, in ms: attitude, control, telemetry, removal | 1.753, 9.87, 48.4, 19.74 | 1.753, 9.40, 43.9, 19.74 |
+| bulk under `few-crashes` | 159 | 128 |
+| the most load under `crashes`, which leaves bulk without a bound | 107.5% | 104.4% |
+| the simulator's instructions for 3 s, by Callgrind | 2,060 million | 1,949 million |
+| its events and its turns, in 10 s | 89,286 and 123,108 | 75,191 and 117,894 |
+
+At 8,000 messages a second the bus is never idle. Messages do not pile up, but a computer that returns has no spare time in which to copy what it missed.
+
+### How many musters
+
+**One muster in each cycle cannot prove the removal time.** A forged slot looks exactly like an answer, and beside a dead bus it costs one omission. Musters 7.5 ms apart would
 take 1.1% of the bus, but k = 2 can forge every one of them for ever. No checksum helps, since living nodes would cover any bit that they share with the dead one.
-So **k + 1 musters must fall in one window**, each after a frame of its own.
+So k + 1 musters must fall in one window, each after a frame of its own. Only the last row below was built, and the others are arithmetic for 42 slots.
 
-1. After every sixth beat, where the life-signs' slots are now, the computers send k + 1 designated remote frames, and one more for each muster that is void. These rank above the beats and below urgent data and its vouches.
-   A computer vouches for the next beat only when it has read k + 1 results and made its call, so a caller's crash loses nothing.
-2. A member arms its slot at that beat, and again at each designated frame but the last. It has the muster's 78 bits for that, which must exceed `reaction_us`. A node that is no member never arms.
-   The watchdog disarms the slot, where it now calls `set_present(false)`.
-3. If a member is missing from any of the results, a computer sends a *call* that names it. The call is in the log, and does what a slot does today: the member must send a life-sign, or the next beat removes it.
-   A call counts for a beat only if it precedes that beat's first vouch, so that a living member has time to load its answer. Other computers take back a call that adds nobody.
-4. The roster no longer ages a member that has a slot, unless it is called. Each should still send a real frame every few hundred milliseconds, for the sake of bad transmitters and of faults beyond the bound.
+| musters in 15 ms | proves removal at | overhead | attitude's bound |
+| --- | --- | --- | --- |
+| two, after frames that go anyway | k = 1 | 12.4% | up to 1.91 ms |
+| three, after the three vouches of one beat | k = 2 | 13.0% | 1.91, since two come before the majority |
+| three, with the clock's marker as the first frame | k = 2 | 13.6% | more by twice what marker and muster exceed a full frame |
+| **three of 34 slots, after remote frames of their own** | k = 2 | 13.8% | the same: 113 bits block less than a full frame |
 
-**Removal.** At worst a node fails just after answering the first muster of a group. The other two are forged, and so are the first two of the next group, 15 ms later.
-The third is true, and the call follows it by a reaction, one blocking frame and its own 0.1 ms. With 0.38 ms for the musters, it is in the log 0.65 ms after the sixth beat, and the seventh removes the node.
-That is today's seven beats, so the bound of 19.74 ms should stand. A paused node can answer for as long as the watchdog takes, as a loaded life-sign can today.
-A dismissal straight after the call could save most of the last beat.
+### What changed from the first design
 
-**Overhead and blocking.** The three regular computers and the three IMUs are heard anyway, so 42 slots will do, which take 78 bits. Today's overhead is 19.3%, of which 7.9 points go.
+| first design | built | why |
+| --- | --- | --- |
+| Software arms its slot again for each muster. | It stays armed until software, the watchdog or a reset disarms it. | Every quiet node would have woken 200 times a second, with 66 µs to reply. Now the driver needs no new call, since `set_present` already means this on a computer. The price is that musters need the guardian's watchdog. |
+| Whoever is missing once is called. | Musters go on until each node has k + 1 votes one way. | One omission can erase other answers at each computer. That could cost five calls and 20 life-signs, where a vote costs one more muster, which is less than a lost frame. |
+| A call is a bitmap of nodes. | It is two bytes, the rows and columns of a square, and a muster follows it. | Software cannot take a frame back before the next arbitration, so a second computer's call would always follow the first. The muster gives it time, and lets the called load their answers. With more bytes, call and muster would block attitude for longer than a full frame. |
+| Computers hold back their vouches until they have called. | The muster's frames simply outrank the beats, and one is kept loaded while a beat waits. | A held beat needs a round of plain vouches for the tick, which the removal's bound has no room for. |
+| After a cut, one witness is called in each cycle. | A cable that alone lacks more than f members is ignored. | It needs no state, and no first cycle in which all are called. |
 
-| musters in 15 ms | proves removal at | share | overhead | attitude's bound, 1.753 ms today |
+### Keeping the proofs
+
+The average was never the difficulty. Life-signs spread their cost over six beats, but the worst cycle of musters falls in one, and what it leaves over delays the next tick.
+Each row adds one change, under `crashes`.
+
+| change | attitude | control | telemetry | removal |
 | --- | --- | --- | --- | --- |
-| two, after frames that go anyway | k = 1 | 1.0% | 12.4% | up to 1.91 |
-| three, after the three vouches of one beat | k = 2 | 1.6% | 13.0% | 1.91, since two come before the majority |
-| **three, after remote frames of their own** | k = 2 | 2.5% | 13.9% | the same: 55 + 78 bits block less than a full frame's 135 |
-| the same, with the clock's marker as the first | k = 2 | 2.2% | 13.6% | more by twice what the marker and muster exceed 135 bits |
+| as first built | 2.025 | 12.20 | 71.1 | 20.01 |
+| The call is loaded during the last possible muster, in place of a spare one. Only the musters' beat is counted as missing its dismissal. | 2.001 | 12.14 | 71.0 | 19.99 |
+| Two separate calls are not also counted as naming a rectangle. Nothing is then left over. | 1.753 | 10.53 | 43.9 | 19.74 |
+| The spare computers' slots lie opposite the musters. | 1.753 | 9.40 | 43.9 | 19.74 |
 
-We recommend the third row, or the second if load matters more than attitude's margin. With all 48 slots the third row blocks for 139 bits, which adds 8 µs.
+The margin is about 40 µs. At k = 3, or with `reaction_us = 50`, musters lost attitude its proof, so the planner now requires the worst cycle to fit in a beat, and those vehicles keep their life-signs.
+Of 300 random and 100 CAN FD vehicles, 10 get musters. None loses a class's proof, and four gain the removal's.
+Bulk cannot be proved under `crashes` in this way, since even musters that never ran long would leave the worst load above 100%.
 
-**A cut cable** makes every node beyond the cut missing on it. Calling them all would bring their life-signs back, just when the bus has no room for them. But once a called node
-has answered by frame, the cable that lacked it is not the one that joins all correct nodes, or else it has spent an omission. So a computer may trust the other cable alone, and call
-just one such *witness* in each period. The analysis must still allow for one period in which all are called.
+### What the hint can cost
 
-**The simulator** must pass `Output::musters` to computers, add `arm` to `can::Controllers`, and wake every member for the designated frames. That is three turns in 15 ms, where a life-sign takes about two.
-An attempt's `end` already includes its muster, so loads are right. Flips and noise reach the muster as further bits of its frame, but the adversary does not aim there yet, and exports do not draw it.
+- Beyond the bound, k + 1 flips of a dead node's own bit put its removal off by a cycle. No random run has done that, and a known failure pins it.
+- The `late` flag of a babbler's repeat relies on a silent babbler being removed before the frame's stamp comes round. We had overlooked that, and first called a silent node only after 1.9 s.
+  It is now 0.8 s, and a node whose stamps are shorter gets no slot. That is weaker than before, when the log alone ensured it: with answers forged for that long, or a broken watchdog, a turn can still be missed.
+  A fresh frame from every node twice a second would close most of the gap, and take the overhead past 14%.
+
+### Random and aimed faults
+
+| runs, on the same seeds | fail with life-signs | with musters | cured | new |
+| --- | --- | --- | --- | --- |
+| 3,000 of Kestrel-9, from seed 7100000 | 36 | 34 | 11 | 9 |
+| 3,000 generated vehicles, from 7200000, with musters forced wherever they can run | 37 | 32 | 6 | 1 |
+| 1,000 of Kestrel-9, with up to five faults of any kind at or near a cycle of musters | 1 | 1 | 1 | 1 |
+
+These ran before the refill had its budget for answers, and those of Kestrel-9 before the last two changes under "What the hint can cost" and "Wrong guesses". None gave a wrong answer or lost data.
+Seven runs had a new late removal. We read the frames of five, and each waits for a carry or a new era, as the old ones do. The new missed deadlines and late rejoins were not traced.
+In 150 more runs like the last row's, `--eager` gave the same history, and so did `--every-bit` in the 38 that tried it.
+
+In 8 climbs of 500 steps for each row, the adversary beat no bound and broke no promise.
+
+| target | faults | found, ms | bound |
+| --- | --- | --- | --- |
+| removal | `crashes` | 18.12 | 19.74 |
+| removal | the whole bound | 18.33 | none |
+| attitude | `crashes` | 1.49 | 1.75 |
+| attitude | one bus out | 1.95 | 35.6 |
+| control | `crashes` | 4.05 | 9.40 |
+| telemetry | `crashes` | 17.7 | 43.9 |
+| bulk | `few-crashes` | 28.5 | 128 |
+
+### Wrong guesses
+
+- **Judging the gain by the plan's whole demand.** A CAN FD vehicle with one quiet node got musters, because they tipped it into sharing rounds, which looked like a saving. It lost every proof. Comparing only beats, life-signs and musters was wrong too: `small-frames` gained nothing, since messages already filled its slots. The planner now requires a gain by both measures.
+- **That the simulator would gain as much as the bus.** Frames fell by 16%, but turns by only 4%, since each computer wakes three times in a cycle and a quiet node still wakes every 20 ms.
+- **That more spare time is harmless.** As much data yields to a refill as is spare, which now reached past bulk into telemetry. What musters free no longer counts there.
+- **That the Arm compiler had miscompiled the call.** The emulated core parted from the simulator after each one. The tape's reader skipped steps named `call`, which was also its word for another kind of line.

@@ -47,7 +47,7 @@ def record(recorder: Path) -> tuple[bytes, list[bytes]]:
     while lines[-1][1] != last_ns:
         lines.pop()
     for step, now_ns, data in lines:
-        if step == "call":
+        if step == "note":
             calls.append(bytes.fromhex(data))
         elif step.endswith(("submit", "act")) and now_ns == input_ns:
             inputs[-1] = inputs[-1][:-ANSWER_BYTES] + bytes.fromhex(data)[CALL_BYTES:]

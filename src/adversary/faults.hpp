@@ -27,12 +27,18 @@ class FaultDraw {
   vehicle::Fault earlier_crash();
   // The frame is its sender's last sign of life.
   vehicle::Fault crash_after_frame();
+  // The frame's muster is the last in which some node answers.
+  vehicle::Fault failure_after_answer();
+  // That node's answer in the frame's muster is forged, or erased.
+  [[nodiscard]] vehicle::Fault wrong_answer(NodeId node, vehicle::BusChoice bus) const;
   // A computer misses the frame.
   vehicle::Fault fork();
   // The other bus dies, sticks, bursts, splits or loses a node, as the model allows.
   vehicle::Fault bus_failure();
 
  private:
+  [[nodiscard]] bool musters() const { return budget_.musters_after(frame_); }
+  [[nodiscard]] int slot_bit(NodeId node) const;
   NodeId node();
   NodeSet nodes();
   Nanos instant();

@@ -32,7 +32,11 @@ inline constexpr int kBusCount = 2;
 inline constexpr NodeId kNoNode = 0xFF;
 inline constexpr BusSet kBothBuses = 3;
 
-constexpr NodeSet only(NodeId node) { return NodeSet{1} << node; }
+constexpr NodeSet only(NodeId node) {
+  if (sizeof(void*) == sizeof(NodeSet)) return NodeSet{1} << node;
+  const NodeSet bit = 1U << node % 32;  // as in contains()
+  return node < 32 ? bit : bit << 32;
+}
 constexpr BusSet bus_bit(BusId bus) { return static_cast<BusSet>(1U << bus); }
 constexpr bool contains(NodeSet set, NodeId node) {
   if (sizeof(void*) == sizeof set) return (set >> node & 1U) != 0;

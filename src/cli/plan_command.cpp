@@ -30,11 +30,27 @@ Json guardians(const vehicle::Vehicle& vehicle, const deploy::CoreLayout& layout
   return {{"watchdog_ns", layout.watchdog().count()}, {"nodes", tables}};
 }
 
+// By the names of hardware/gates.v's parameters.
+Json gates(const vehicle::Vehicle& vehicle, const deploy::CoreLayout& layout) {
+  const can::MusterRule rule = layout.muster_rule();
+  Json nodes;
+  int next_slot = 0;
+  for (NodeId node = 0; node < layout.plan().nodes; ++node) {
+    nodes[vehicle.nodes[node].name] = {
+        {"SLOTS", rule.slots},
+        {"SLOT", contains(layout.plan().musters.nodes, node) ? next_slot++ : -1},
+        {"FIRST_ID", rule.first_id},
+        {"LAST_ID", rule.last_id}};
+  }
+  return nodes;
+}
+
 class PlanCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
             {"--guardians", &guardians_, "Print each node's bus guardian table instead, as JSON"},
+            {"--muster", &muster_, "Print the muster's parameters for each node's gates instead, as JSON"},
             {"--vehicle", &tables_,
              "Print the vehicle's names and streams instead, for an application in firmware"},
             {"--c", &c_,
@@ -42,8 +58,8 @@ class PlanCommand final : public Command {
   }
 
   int run() override {
-    if (int{tables_} + int{guardians_} + int{c_} > 1)
-      throw vehicle::InputError("give either --vehicle or --guardians or --c");
+    if (int{tables_} + int{guardians_} + int{muster_} + int{c_} > 1)
+      throw vehicle::InputError("give either --vehicle or --guardians or --c or --muster");
     const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle_file_);
     if (c_) {
       fmt::print("{}", cgen::header_for(declared));
@@ -56,6 +72,10 @@ class PlanCommand final : public Command {
     }
     const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
     const deploy::CoreLayout layout(vehicle);
+    if (muster_) {
+      fmt::print("{}\n", gates(vehicle, layout).dump(2));
+      return kExitOk;
+    }
     if (guardians_ && !vehicle.hardware.guardian)
       throw vehicle::InputError(fmt::format("{} has no guardians: it says guardian = false", vehicle.name));
     fmt::print("{}", guardians_ ? guardians(vehicle, layout).dump(2) + "\n" : deploy::plan_source(vehicle));
@@ -65,6 +85,7 @@ class PlanCommand final : public Command {
  private:
   std::filesystem::path vehicle_file_;
   bool guardians_ = false;
+  bool muster_ = false;
   bool tables_ = false;
   bool c_ = false;
 };

@@ -17,7 +17,9 @@ class Sleeper {
   void on_event(Nanos now, const can::Event& event) {
     const bool error = event.kind == can::EventKind::error;
     sleep_.hear(now, event.kind,
-                error ? protocol::kErrorTopic : static_cast<int>(topic_of(plan_, event.frame)));
+                error                                    ? protocol::kErrorTopic
+                : event.kind == can::EventKind::mustered ? protocol::kMusterTopic
+                                                         : static_cast<int>(topic_of(plan_, event.frame)));
     if (event.kind <= can::EventKind::sent) last_frame_ = now;
   }
   void on_synced(Nanos now) {

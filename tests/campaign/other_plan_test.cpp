@@ -79,6 +79,16 @@ TEST(OtherPlan, AMajorityOfTheOldComputersFoundsNoGroupBesideTheNewOne) {
   }
 }
 
+// The deployment above tells the wire of no musters, like gates that were built for a plan without any.
+TEST(OtherPlan, GatesWithoutMustersStillRemoveOnlyTheDeadAndInTime) {
+  const auto nine = vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/kestrel-9.toml");
+  Accepts accepts;
+  const verify::Verdict verdict =
+      play(nine, nine, 0, R"({kind = "crash", node = "sun-1", at_ms = 200})", accepts);
+  EXPECT_EQ(verdict.violations(), 0);
+  EXPECT_GT(verdict.max_owed_removal, 0ms);
+}
+
 TEST(OtherPlan, ARefusedComputersHellosEndNobodysSnapshot) {
   constexpr NodeId kThruster = 4;
   for (const auto& [usual, odd] : {std::pair{0, 1}, std::pair{2, 0}}) {

@@ -5,6 +5,7 @@ from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[1]
 VEHICLES = TESTS / "system/vehicles"
+NINE_WITH_LIFE_SIGNS = VEHICLES / "nine-with-life-signs.toml"
 CORPUS = {
     name: entry | {"folder": index.with_name(name)}
     for index in sorted(TESTS.glob("corpus/*/index.toml"))

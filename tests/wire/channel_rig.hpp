@@ -116,7 +116,6 @@ class ChannelRig {
       if (attempt.on_channel && (lost_at.empty() || lost_at.back() < start)) lost_at.push_back(start);
     }
     for (const Misled& some : output.misled) misled |= some.nodes;
-    for (const Mustered& some : output.musters) arm(some.readers);
     output.clear();
   }
 

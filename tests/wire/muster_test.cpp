@@ -75,7 +75,7 @@ TEST(Muster, Of48NodesTakes84BitsWhichCountAsLoad) {
   EXPECT_EQ(bench.wire.busy(0), (kLength + can::kIntermissionBits + 84) * 1us);
 }
 
-TEST(Muster, IsAnsweredOncePerArming) {
+TEST(Muster, IsAnsweredUntilTheSlotIsDisarmedOrReset) {
   MusterBench bench;
   bench.arm(0b111111);
   bench.send(kY, kNext);
@@ -85,8 +85,8 @@ TEST(Muster, IsAnsweredOncePerArming) {
   bench.wire.power_on(4);
   bench.run(1ms);
   EXPECT_EQ(bench.muster().present(), 0b100111);
-  bench.arm(0b000001);
-  EXPECT_EQ(bench.muster().present(), 0b000001);
+  bench.wire.arm(0, false);
+  EXPECT_EQ(bench.muster().present(), 0b100110);
 }
 
 TEST(Muster, TakesAnArmingDuringItsFrameForTheNext) {

@@ -6,6 +6,7 @@ import tomllib
 import cases
 import pytest
 from breaches import failures_in
+from inputs import NINE_WITH_LIFE_SIGNS
 from judge import failed_by_summary
 from runs import json_lines
 
@@ -208,14 +209,14 @@ def test_entries_that_two_disks_take_with_them_leave_no_hole_below_an_accept(kes
     assert promises["no_silent_failure"]["verdict"] == promises["durability"]["verdict"] == "held"
 
 
-def failures_after(kestrel, root, folder, scenario):
+def failures_after(kestrel, folder, scenario):
     (folder / "losses.toml").write_text(scenario)
-    files = root / "vehicles/kestrel-9.toml", folder / "losses.toml"
+    files = NINE_WITH_LIFE_SIGNS, folder / "losses.toml"
     kestrel("run", *files, "--in-process", "--out", folder / "run", status=None)
     return failed_by_summary(json.loads((folder / "run/summary.json").read_text()))
 
 
-def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
+def test_a_standstill_does_not_use_up_a_probation(kestrel, tmp_path):
     """The quorum needs two computers that have just come back, and whose snapshot once took 180 ms."""
     scenario = """duration_s = 0.919
         seed = 143
@@ -226,10 +227,10 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
           {kind = "crash", node = "dh-b", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
           {kind = "crash", node = "fc-a", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
         ]"""
-    assert failures_after(kestrel, root, tmp_path, scenario) == {}
+    assert failures_after(kestrel, tmp_path, scenario) == {}
 
 
-def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_known, tmp_path):
+def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, expect_known, tmp_path):
     """No bus could copy it in the 200 ms within which dh-a must rejoin."""
     scenario = """duration_s = 1.8
         fault = [
@@ -240,7 +241,7 @@ def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_know
           {kind = "crash", node = "fc-a", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
           {kind = "crash", node = "dh-b", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
         ]"""
-    failures_after(kestrel, root, tmp_path, scenario)
+    failures_after(kestrel, tmp_path, scenario)
     expect_known("refill", {"never-on-three-disks": failures_in(tmp_path / "run")})
 
 

@@ -4,7 +4,7 @@ import json
 import sys
 
 import pytest
-from inputs import files_of
+from inputs import NINE_WITH_LIFE_SIGNS, files_of
 from known import HELD_UP, known_breach
 from runs import json_lines, summary_of
 
@@ -37,8 +37,9 @@ def fly(simulate, tmp_path):
 
 
 @pytest.fixture
-def nine(root):
-    return root / "vehicles/kestrel-9.toml"
+def nine():
+    """The times in this file are at the limit of its spare capacity."""
+    return NINE_WITH_LIFE_SIGNS
 
 
 def losses(summary):
@@ -97,6 +98,12 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
     with known_breach():
         assert lost == []
         assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}
+
+
+@pytest.mark.parametrize("plan", [spaced, bunched])
+def test_a_refill_uses_the_time_that_musters_free(fly, root, plan):
+    """They leave 21% of the bus spare, against 15%, which copies those 520 ms by 2.13 s."""
+    assert losses(fly(root / "vehicles/kestrel-9.toml", plan(2130))) == []
 
 
 @pytest.mark.parametrize("node, every_ms", [("sun-1", 50), ("dh-b", 100), ("fc-a", 100)])

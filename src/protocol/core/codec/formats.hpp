@@ -19,6 +19,7 @@ enum class Kind : std::uint8_t {
   vouch,
   veto,
   life,
+  muster,
   dismissal,
   beat,
   carry,
@@ -50,6 +51,8 @@ enum class Format : std::uint8_t {
   warning,           // the stamps of this stream's next few messages may have come round
   summary,           // I have sent all of my frames in your log
   testimony,         // I have sent or read these two frames
+  muster,            // let the gates show who is alive
+  call,              // these members must send a life-sign
   dismissal,         // the overdue are out
   beat,              // a vouch that also counts towards a beat
   probe,             // what is your digest here?
@@ -92,6 +95,7 @@ enum class Topic : std::uint8_t {
   disk,
   member,  // a request to join, or a goodbye
   rinse,
+  muster = kMusterTopic,
   alarm = kAlarmTopic,
 };
 constexpr TopicSet bit(Topic topic) { return TopicSet{1} << static_cast<int>(topic); }
@@ -162,6 +166,7 @@ inline constexpr auto kKinds = [] {
     {Kind::vouch,          "vouch",          F::vouch,            F::vouch,        each_seat,        1,           veiled, Topic::vouch,   {{1, vouch},    8,  {2, beat}},     P::vote},
     {Kind::veto,           "veto",           F::veto,             F::veto,         each_node,        1,           stops,  Topic::alarm,   {{1, beat},     2,  {1, ever}}},
     {Kind::life,           "life_sign",      F::salted_life_sign, F::testimony,    each_node,        kLifeIds,    veiled, Topic::routine, {{0.25, beat},  6,  {1, silence}},  P::life_sign},
+    {Kind::muster,         "muster",         F::muster,           F::call,         each_seat,        2,           stops,  Topic::muster,  {{1, beat},     0,  {0, beat}},     P::life_sign},
     {Kind::dismissal,      "dismissal",      F::dismissal,        F::dismissal,    any_seat,         kBeatCounts, stops,  Topic::routine, {{0.5, beat},   4,  {1, ever}}},
     {Kind::beat,           "beat",           F::beat,             F::beat,         each_seat,        kBeatCounts, veiled, Topic::beat,    {{1, beat},     4,  {1, ever}},     P::vote},
     {Kind::carry,          "stand",          F::probe,            F::print,        each_seat,        1,           veiled, Topic::summons, {{1, frame},    8,  {1.5, hello}}},
@@ -197,6 +202,8 @@ inline constexpr auto kFormats = [] {
     {Format::warning,          3,       5,  enters, "warning"},
     {Format::summary,          6,       36, enters, "summary"},
     {Format::testimony,        8,       0,  enters, "testimony"},
+    {Format::muster,           kRemote, 0,  passes},
+    {Format::call,             2,       0,  enters, "call", true},
     {Format::dismissal,        2,       0,  enters},
     {Format::beat,             5,       32, enters},
     {Format::probe,            4,       16, passes, "probe"},

@@ -2,6 +2,8 @@
 //
 // A guardian holds a plain one back if it comes too soon after the last. That is fine while the beats keep
 // their pace. While they are made up in haste, the node sends one with a byte that differs each time.
+//
+// A node that has a slot in the musters also tells its gates whether to answer there.
 #pragma once
 
 #include "protocol/core/bus/transmitter.hpp"
@@ -39,7 +41,15 @@ class LifeSigns {
       transmitter_.cancel(Kind::life);
     }
   }
+  // The watchdog may have stopped the answers.
+  void on_resumed() { told_ = Told::nothing; }
+  void answer(bool answers) {
+    const Told told = answers ? Told::answer : Told::refrain;
+    if (std::exchange(told_, told) != told) context_.ports.controllers.set_present(answers);
+  }
 
+  // No beat calls it.
+  [[nodiscard]] bool mustered() const { return mustered_; }
   // 0 if it has none.
   [[nodiscard]] int beats_to_slot(const Roster& roster) const {
     const int beats = context_.plan.quiet_beats;
@@ -54,10 +64,14 @@ class LifeSigns {
   }
 
  private:
+  enum class Told : std::uint8_t { refrain, answer, nothing };
+
   const Context& context_;
   Transmitter& transmitter_;
   int slot_ = 0;         // its own, or else past the last
   int hasty_beats_ = 0;  // that may yet be made up at once, since the last carry or passive state
+  bool mustered_ = contains(context_.plan.musters.nodes, context_.self);
+  Told told_ = Told::refrain;
 };
 
 }  // namespace kestrel::protocol::core

@@ -1,0 +1,77 @@
+// Which vehicles have musters in place of their quiet nodes' life-signs: see journal/muster.md.
+#include "deploy/core_layout.hpp"
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/musterer.hpp"
+#include "protocol/core/order/claims.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+using namespace protocol::core;  // NOLINT(google-build-using-namespace): it fills that namespace's tables
+
+// No stock controller can share a bus with musters. So only a bus that is this full without them gets any,
+// and only if they free this much of it.
+constexpr double kBusy = 0.7;
+constexpr double kLeastGain = 0.02;
+// Of the beats and life-signs alone, since the demand also falls if musters tip a plan into sharing rounds.
+constexpr double kLeastUpkeepSaved = 0.03;
+
+// Whether the longest cycle that a crash can cause, with its call, is over by the next tick. A tick, a beat
+// and a removal's round come first, and a slower frame can slip in three times.
+bool fits_in_a_beat(const vehicle::Vehicle& vehicle, const Plan& plan) {
+  const Timing& t = plan.timing;
+  const Nanos others =
+      t.lead + 2 * plan.majority() * t.vouch + 3 * (t.reaction + blocking_bits(vehicle) * t.bit);
+  return others + 2 * muster_bits(plan) * t.bit <= t.beat;
+}
+
+}  // namespace
+
+// A majority must manage a cycle between them: 2k + 1 that count, k + 1 that are void, and one that is too
+// late to take back. More would only serve a babbler.
+int musters_in_a_row(const Plan& plan) {
+  return (3 * plan.musters.needed + plan.majority() - 1) / plan.majority();
+}
+
+double muster_bits(const Plan& plan) {
+  return plan.musters.needed * (can::mean_bits(0) + Seconds(plan.musters.length) / plan.timing.bit);
+}
+
+bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle) {
+  const vehicle::Hardware& hardware = vehicle.hardware;
+  // Only the guardian's watchdog stops a paused node's answers.
+  if (!hardware.muster || !hardware.monitor || !hardware.guardian ||
+      vehicle.bound.omissions >= kMostMustersNeeded)
+    return false;
+  const CoreLayout without(vehicle, Checks::free);
+  if (without.demand() < kBusy) return false;
+  const CoreLayout with(vehicle, Checks::free, true);
+  const Plan& plan = with.plan_;
+  const Timing& t = plan.timing;
+  // Software answers a frame during its muster. Should that be cut short, it has the first vouch of a beat.
+  const bool is_quick = plan.majority() > 1 &&
+                        t.reaction < std::min(plan.musters.length, least_vouch_bits(plan.framing) * t.bit);
+  const bool in_one_window = vehicle.bound.window >= kCallBeats * t.beat;
+  return plan.musters.nodes != 0 && is_quick && in_one_window && fits_in_a_beat(vehicle, plan) &&
+         with.demand() + kLeastGain <= without.demand() &&
+         with.upkeep() + kLeastUpkeepSaved <= without.upkeep();
+}
+
+// A computer's gates answer in roll calls instead. And whatever its gates answer, a silent babbler must be
+// out before the stamp of a frame that it could repeat has come round.
+void CoreLayout::lay_out_musters(const vehicle::Vehicle& vehicle, NodeSet quiet) {
+  NodeSet nodes = quiet & ~vehicle.computers();
+  const Nanos silence =
+      (std::popcount(nodes) + kSpeechlessCycles + 1) * plan_.quiet_beats * plan_.timing.beat;
+  for (const StreamPlan& s : streams_) nodes &= ~(2 * stamp_lasts(plan_, s) < silence ? only(s.sender) : 0);
+  plan_.musters = {nodes, can::MusterRule{std::popcount(nodes)}.cost_bits() * plan_.timing.bit,
+                   vehicle.bound.omissions + 1};
+}
+
+can::MusterRule CoreLayout::muster_rule() const {
+  if (plan_.musters.nodes == 0) return {};
+  return {std::popcount(plan_.musters.nodes), plan_.id(Kind::muster),
+          plan_.id(Kind::muster, count_of(Kind::muster, plan_) - 1)};
+}
+
+}  // namespace kestrel::deploy
