@@ -153,6 +153,9 @@ These ran before the refill had its budget for answers, and those of Kestrel-9 b
 Seven runs had a new late removal. We read the frames of five, and each waits for a carry or a new era, as the old ones do. The new missed deadlines and late rejoins were not traced.
 In 150 more runs like the last row's, `--eager` gave the same history, and so did `--every-bit` in the 38 that tried it.
 
+On the finished code, 14 of 1,300 runs of Kestrel-9 from seed 7300000 fail, against 18 with `muster = false`: seven are cured and three are new.
+Seed 7300753 excludes a correct computer either way, but with musters the group then restarts too. Restarts of all kinds rose from 386 to 412. Neither has been traced.
+
 In 8 climbs of 500 steps for each row, the adversary beat no bound and broke no promise.
 
 | target | faults | found, ms | bound |
