@@ -340,7 +340,7 @@ These await a second reader.
 
 ## With the muster
 
-Musters move Kestrel-9's frames, and raise its spare capacity from 15% to 21%. `tests/system/vehicles/nine-with-life-signs.toml` is Kestrel-9 with `muster = false`, and has its old histories. These changes have had no second reader yet.
+Musters move Kestrel-9's frames, and raise its spare capacity from 15% to 21%. `tests/system/vehicles/nine-with-life-signs.toml` is Kestrel-9 with `muster = false`, and has its old histories.
 
 | test | change | why it is as strict |
 | --- | --- | --- |
@@ -348,3 +348,14 @@ Musters move Kestrel-9's frames, and raise its spare capacity from 15% to 21%. `
 | `test_refill_pace.py`, and two tests of `test_refill.py` | Likewise. | Their swaps are at the limit of its spare capacity, and would have become gentler. A new test swaps at the limit with musters. |
 | A computer's other submits on a Cortex-M4 | The limit of 7,000 instructions is held on that vehicle. With musters it is a known failure. | The run meets other frames, and one takes 10,200 instructions, most of them in the search for fragility. |
 | `Muster.IsAnsweredOncePerArming` | It now requires a slot to stay armed. | The gates' contract changed. |
+
+A model that wrote none of those changes ruled on them.
+
+| change | ruling |
+| --- | --- |
+| The copy of Kestrel-9 | It parses to the same vehicle, but for `muster = false`. |
+| The five corpus inputs | As strict for life-signs, but **they no longer tested the default**. Each now has a twin, `…-with-musters`. One twin has the same late removal as its original, and has the same ceiling. The others pass, by their timing and not by any cure. |
+| The refill's tests | As strict. Run once with musters too, three of their known failures pass, and `test_an_old_disk_is_refilled_although_the_first_computer…` loses entries. That test passes only by its seed: of seeds 1 to 12, seven lose entries with life-signs and two with musters. |
+| A computer's other submits | **Gentler**, since the default vehicle is over the limit. The cause is older than the muster, and it is listed as a known failure. |
+| `Muster.IsAnsweredOncePerArming` | Right for the new contract. That a failed node's answers stop is held by `test_a_failed_node_stops_answering…`. |
+| The pins of campaign seeds 55, 104 and 110 | They only went down. Seed 104's vehicle has more room with musters, which cures nothing on a fuller bus. |

@@ -88,7 +88,7 @@ For 48 slots it adds about 150 LUTs and 134 flip-flops (Yosys 0.69). The result 
 | the protocol's share of the bus | 19.4% | 13.8% |
 | 60 s of `one-bus-edge.toml` | 7,600 messages a second are too many | 8,000 are carried, and bulk takes at most 68 ms |
 | bounds under `crashes`, in ms: attitude, control, telemetry, removal | 1.753, 9.87, 48.4, 19.74 | 1.753, 9.40, 43.9, 19.74 |
-| bulk under `few-crashes` | 159 | 128 |
+| bulk under `few-crashes` | 159 | 128, or 152 with [pulses](#the-late-flag) |
 | the most load under `crashes`, which leaves bulk without a bound | 107.5% | 104.4% |
 | the simulator's instructions for 3 s, by Callgrind | 2,060 million | 1,949 million |
 | its events and its turns, in 10 s | 89,286 and 123,108 | 75,191 and 117,894 |
@@ -137,9 +137,26 @@ Bulk cannot be proved under `crashes` in this way, since even musters that never
 ### What the hint can cost
 
 - Beyond the bound, k + 1 flips of a dead node's own bit put its removal off by a cycle. No random run has done that, and a known failure pins it.
-- The `late` flag of a babbler's repeat relies on a silent babbler being removed before the frame's stamp comes round. We had overlooked that, and first called a silent node only after 1.9 s.
-  It is now 0.8 s, and a node whose stamps are shorter gets no slot. That is weaker than before, when the log alone ensured it: with answers forged for that long, or a broken watchdog, a turn can still be missed.
-  A fresh frame from every node twice a second would close most of the gap, and take the overhead past 14%.
+  No number of one-bit answers can prevent that, since n of them take n flips to forge. Each further muster would cost 0.75% of the bus, and does not fit in the beat.
+  By arithmetic, noise that flips a bit in every second frame of the only cable forges all three about once in ten million crashes.
+- It cannot cost a `late` flag, as the next section shows.
+
+### The late flag
+
+A stamp comes round after 1.3 s or more. A babbler that still holds an unsent frame could deliver it then, and it would look punctual. With life-signs the log either removes the babbler or shows its void frames.
+With musters it can be silent for as long as its gates answer. A bench whose gates always answer delivered such a message after 1.6 s with no flag, so safety had come to depend on the gates.
+
+| cure | result |
+| --- | --- |
+| Call each silent node in its turn, as first built. | Not enough. The turn is skipped while others are called, it counts beats where the stamp counts time, and a babbler can repeat the answer. |
+| A fresh frame from every node twice a second | By arithmetic the overhead would be 14.1%. Not built. |
+| Believe a node's stamps only for 0.6 s after a frame that cannot be old. An idle node sends a *pulse* at a life-sign's rank, in a beat of its own. | Safe, but even one pulse in a cycle took control's bound under `crashes` from 9.39 to 11.3 ms. |
+| **The same, with pulses at the rank of a request to join, which tell the vehicle time** | Safe. Only bulk's bound moves, from 128 to 152 ms under `few-crashes`. |
+
+The turns are gone: computers now call only a node that they doubt. Beside the pulses, the turns took another 1% of the bus on a vehicle with many slow senders.
+Nodes that send a message every 0.3 s need no pulses. Each still sends one every 5 to 7 s, so that a receiver which has doubted it wrongly, for lack of a clock, does not do so for ever.
+At first a joiner missed the proofs that came before it had a clock, and each snapshot rounded the ages up. Computers that kept restarting then flagged 17 punctual messages. A snapshot now lends the server's time, and grows by 24 bytes in all.
+A sensor's flash grew by about 1,500 bytes.
 
 ### Random and aimed faults
 
@@ -154,7 +171,11 @@ Seven runs had a new late removal. We read the frames of five, and each waits fo
 In 150 more runs like the last row's, `--eager` gave the same history, and so did `--every-bit` in the 38 that tried it.
 
 On the finished code, 14 of 1,300 runs of Kestrel-9 from seed 7300000 fail, against 18 with `muster = false`: seven are cured and three are new.
-Seed 7300753 excludes a correct computer either way, but with musters the group then restarts too. Restarts of all kinds rose from 386 to 412. Neither has been traced.
+With pulses it is 14 too. Two things there looked like the musters' fault, and were not:
+
+- Restarts of all kinds rose from 386 to 412. The campaign fits its disk swaps to the spare capacity, so with musters the same seeds draw more of them, and 429 power cycles in place of 408.
+- Seed 7300753 excludes a correct computer either way, and with musters the group then restarts. Its shrunken faults restart the group with life-signs too, in 22 of 30 seeds.
+  A computer with the wrong plan still answers the gates' roll call, and they prefer its cable to the one that a member needs.
 
 In 8 climbs of 500 steps for each row, the adversary beat no bound and broke no promise.
 

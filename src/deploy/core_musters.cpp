@@ -2,7 +2,8 @@
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/group/musterer.hpp"
-#include "protocol/core/order/claims.hpp"
+#include "protocol/core/order/pulses.hpp"
+#include "protocol/core/order/standstills.hpp"
 
 namespace kestrel::deploy {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kBusy = 0.7;
 constexpr double kLeastGain = 0.02;
 // Of the beats and life-signs alone, since the demand also falls if musters tip a plan into sharing rounds.
 constexpr double kLeastUpkeepSaved = 0.03;
+// A pulse ranks with a request to join, and has five units in which to get through.
+constexpr int kLeastAgeUnitCycles = 2;
 
 // Whether the longest cycle that a crash can cause, with its call, is over by the next tick. A tick, a beat
 // and a removal's round come first, and a slower frame can slip in three times.
@@ -58,14 +61,19 @@ bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle) {
 }
 
 // A computer's gates answer in roll calls instead. And whatever its gates answer, a silent babbler must be
-// out before the stamp of a frame that it could repeat has come round.
+// doubted before the stamp of a frame that it could repeat has come round.
 void CoreLayout::lay_out_musters(const vehicle::Vehicle& vehicle, NodeSet quiet) {
   NodeSet nodes = quiet & ~vehicle.computers();
-  const Nanos silence =
-      (std::popcount(nodes) + kSpeechlessCycles + 1) * plan_.quiet_beats * plan_.timing.beat;
-  for (const StreamPlan& s : streams_) nodes &= ~(2 * stamp_lasts(plan_, s) < silence ? only(s.sender) : 0);
+  const auto unit_for = [&](const StreamPlan& s) {
+    return (stamp_lasts(plan_, s) - longest_silence(plan_)) / (Pulses::kDoubtedAge + 1);
+  };
+  const Nanos least_unit = kLeastAgeUnitCycles * plan_.quiet_beats * plan_.timing.beat;
+  for (const StreamPlan& s : streams_) nodes &= ~(unit_for(s) < least_unit ? only(s.sender) : 0);
+  Nanos unit = 8 * least_unit;
+  for (const StreamPlan& s : streams_)
+    unit = std::min(unit, contains(nodes, s.sender) ? unit_for(s) : kNever);
   plan_.musters = {nodes, can::MusterRule{std::popcount(nodes)}.cost_bits() * plan_.timing.bit,
-                   vehicle.bound.omissions + 1};
+                   vehicle.bound.omissions + 1, unit};
 }
 
 can::MusterRule CoreLayout::muster_rule() const {

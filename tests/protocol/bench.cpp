@@ -66,6 +66,10 @@ void Station::take(can::EventKind kind, const can::Frame& frame, Nanos started) 
     if (kind == can::EventKind::sent && box && box->frame == frame) box.reset();
   }
   stack_->on_event(bench_.now_, {.at = bench_.now_, .started = started, .frame = frame, .kind = kind});
+  for (int bus = 0; medium_ && bus < kBusCount && bench_.plan().use_of(frame).kind == Kind::muster; ++bus) {
+    stack_->on_event(bench_.now_,
+                     {.at = bench_.now_, .frame = frame_of(0, 8, ~0ULL), .kind = can::EventKind::mustered});
+  }
 }
 
 void Station::load(BusId /*bus*/, int mailbox, const can::Frame& frame) {
@@ -133,8 +137,10 @@ void Station::on_accept(StreamId /*stream*/, Serial serial, Position position, b
       << "too few disks hold message " << serial;
 }
 
-Bench::Bench(int computers, std::uint64_t seed)
-    : vehicle_(bench_vehicle(computers)),
+Bench::Bench(int computers, std::uint64_t seed) : Bench(bench_vehicle(computers), seed) {}
+
+Bench::Bench(vehicle::Vehicle vehicle, std::uint64_t seed)
+    : vehicle_(std::move(vehicle)),
       layout_(vehicle_),
       deployment_(deploy::deploy(vehicle_, deploy::kDefaultProtocol)),
       seed_(seed) {

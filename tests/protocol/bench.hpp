@@ -3,7 +3,7 @@
 // The simulator's faults are the wire's, and reach some rules only by rare chance. The safety of the order
 // assumes nothing about delays or omissions, so here any frame may be held back or hidden from any node.
 // Whatever a test does, the bench fails it if a position holds two things, if an era is founded twice, or if
-// a message is accepted with too few copies.
+// a message is accepted with too few copies. Its gates answer every muster for every node, running or not.
 #pragma once
 
 #include <functional>
@@ -97,6 +97,7 @@ class Station final : can::Controllers, Listener {
 class Bench {
  public:
   explicit Bench(int computers = 3, std::uint64_t seed = 1);
+  explicit Bench(vehicle::Vehicle vehicle, std::uint64_t seed = 1);
   Bench(const Bench&) = delete;
   Bench& operator=(const Bench&) = delete;
   ~Bench() = default;

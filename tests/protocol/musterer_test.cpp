@@ -28,6 +28,8 @@ constexpr Cable kUnsound;
 // It begins with every node long silent, and the musters of a cycle due.
 class Mustering : public testing::Test, can::Controllers, Listener {
  protected:
+  NodeSet doubted = 0;
+
   Mustering() {
     machine.begin(1, frame_of(1));
     for_each_node(plan().musters.nodes, [&](NodeId node) { take(machine.request_to_join(node, 7)); });
@@ -41,7 +43,7 @@ class Mustering : public testing::Test, can::Controllers, Listener {
   }
   void beat() {
     for (Seat seat = 0; seat < plan().majority(); ++seat) vouch(seat);
-    musterer.on_beat();
+    musterer.on_beat(doubted);
   }
   void next_cycle() {
     for (beat(); roster.slot() != 0;) beat();
@@ -164,9 +166,9 @@ TEST_F(Mustering, GoesOnForOneMoreBeat) {
 }
 
 TEST_F(Mustering, RemovesInTheEndANodeThatAnswersButSendsNoFrame) {
-  const NodeSet others = roster.view() & ~kX;
-  for (int cycle = 0; cycle <= std::popcount(plan().musters.nodes) + kSpeechlessCycles;
-       ++cycle, next_cycle()) {
+  const NodeSet others = roster.view() & ~kZ;
+  doubted = kX | kY | kZ;
+  for (int cycle = 0; cycle <= 4; ++cycle, next_cycle()) {
     muster(0, 0, 3);
     if (const auto frame = wanted()) take(*frame);
     EXPECT_LE(std::popcount(roster.called()), 1);

@@ -21,7 +21,7 @@ class Arena {
     static_assert(alignof(T) <= 8);
     // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer
     T* first = static_cast<T*>(reserve(count * sizeof(T)));
-    if (first == nullptr) return {};
+    if (first == nullptr) count = 0;
     std::uninitialized_value_construct_n(first, count);
     return {first, count};
   }

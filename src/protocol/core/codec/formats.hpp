@@ -73,6 +73,7 @@ enum class Format : std::uint8_t {
   marker,            // note the time
   announcement,      // I have synced up to here
   join,              // let me in
+  pulse,             // my software was running at this time
   goodbye,           // take me out
   steward,           // I am out, but my vote and disk are still needed
   rinse,             // nothing
@@ -224,6 +225,7 @@ inline constexpr auto kFormats = [] {
     {Format::marker,           1,       0,  enters},
     {Format::announcement,     5,       16, judges},
     {Format::join,             6,       24, enters, "join"},
+    {Format::pulse,            4,       0,  enters, "pulse"},
     {Format::goodbye,          1,       0,  enters, "goodbye"},
     {Format::steward,          2,       0,  enters, "steward"},
     {Format::rinse,            0,       0,  passes},

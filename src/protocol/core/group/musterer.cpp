@@ -10,21 +10,16 @@ void Musterer::begin() {
   suspects_ = checked_ = 0;
 }
 
-void Musterer::on_beat() {
+void Musterer::on_beat(NodeSet doubted) {
   const Plan& plan = context_.plan;
   const Roster& roster = machine_.roster();
   if (roster.slot() >= kCallBeats) count_.open = false;
   if (roster.slot() != 0 || plan.musters.nodes == 0) return;
   begin();
-  const auto turn_in = [&](int cycles) {
-    NodeSet left = plan.musters.nodes;
-    for (int slot = (machine_.beats() / plan.quiet_beats + cycles) % std::popcount(left); slot > 0; --slot)
-      left &= left - 1;
-    return left & -left;
-  };
-  speechless_ &= roster.silent_for(plan.quiet_beats + 1);
-  checked_ = speechless_ & turn_in(0);
-  speechless_ |= turn_in(kSpeechlessCycles);
+  doubted &= roster.view();
+  const NodeSet later = doubted & -(last_checked_ << 1);
+  const NodeSet left = later != 0 ? later : doubted;
+  checked_ = last_checked_ = left & -left;
 }
 
 // If the gates give no results, everybody sends life-signs instead.

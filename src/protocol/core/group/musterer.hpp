@@ -15,9 +15,6 @@
 namespace kestrel::protocol::core {
 
 inline constexpr int kMostMustersNeeded = 5;
-// A broken watchdog or endless forgeries could answer for a node for ever. So the nodes take turns, one in
-// each cycle, and one that has sent no frame in so many cycles before its turn is called, unless others are.
-inline constexpr int kSpeechlessCycles = 14;
 
 // Its two length codes take turns, since a run of like frames is a babbler's. Both need few stuff bits.
 inline can::Frame muster_frame(const Plan& plan, Seat seat, bool second) {
@@ -33,7 +30,9 @@ class Musterer {
 
   // It has a new log.
   void begin();
-  void on_beat();
+  // A broken watchdog or endless forgeries could answer for a node for ever. So those that are `doubted` for
+  // lack of a pulse take turns to be called, one in each cycle in which nobody is missing.
+  void on_beat(NodeSet doubted = 0);
   // A frame that a muster follows.
   void on_frame(bool own);
   void on_result(const can::Event& event);
@@ -72,8 +71,8 @@ class Musterer {
   Transmitter& transmitter_;
   Count count_;
   NodeSet suspects_ = 0;
-  NodeSet speechless_ = 0;  // their turns are near, and they have sent no frame since
-  NodeSet checked_ = 0;     // whose turn this cycle is, if it is one of those
+  NodeSet checked_ = 0;  // the doubted node whose turn this cycle is
+  NodeSet last_checked_ = 0;
   bool second_ = false;
 };
 

@@ -49,8 +49,8 @@ struct Claim {
 };
 
 // For how long after `time` a message with that stamp is provably on time.
-constexpr Nanos time_left(const StreamPlan& stream, const Cadence& cadence, std::uint16_t stamp,
-                          const VehicleTime& time) {
+KESTREL_ONCE constexpr Nanos time_left(const StreamPlan& stream, const Cadence& cadence, std::uint16_t stamp,
+                                       const VehicleTime& time) {
   if (stamp == kUndated || time.error == kNever) return -stream.deadline;
   const Nanos latest = time.now + time.error;
   const Nanos claimed = latest_with(step_at(cadence, latest), stamp, stamp_bits(stream)) * cadence.step;
