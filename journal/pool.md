@@ -123,6 +123,44 @@ again, `status` and `cancel` tried only once, and a worker ran a task twice if i
 - **A file that was not sent** is recognised from the program's own message. Running each failure again on the submitter's machine would catch more, but would
   take a program that fails only sometimes for one that lacks a file, and a long flight would take hours.
 
+## Servers that are slow to come back
+
+Lost work once took 31 s, when a server was paused 11 s after another had come back empty. **We guessed that catching up simply takes that long, and that was wrong.** Twelve repeats of that sequence
+stopped the work for at most 6.6 s, and an empty server usually had everything within 2 s. So we failed one server after another, 84 times, under a busy campaign and with the engine's debug log on.
+Results stopped for under 10 s in 82 of them, and for 21 and 53 s in the other two. These had different causes, both in NATS 2.9.10.
+
+**An empty server can be stuck for good.** A server that got a stream as a snapshot, and is elected before anything more is written, may label its own snapshot with its new term. The next
+empty server takes that term, refuses the entry that follows, and asks again without end. Nothing shows until a second server fails. Our two quiet streams invite this.
+The leader takes a new snapshot after each 8 MiB, so a server's worker now writes that much padding when its server has been behind for 4 s.
+In pools that had been idle for three minutes, a returning server was still stuck after 40 s in 3 of 9 returns without that. With it, none of 150 was: 142 took up to 7 s, and the slowest 26 s.
+Our first cure for the servers' own list of streams, to add a queue and delete it, failed once, since no snapshot is taken of an unchanged list.
+We did not choose a write after each election, which would only narrow the moment, or a change of leader, which may pick the stuck server.
+
+**A server that is behind holds elections up.** It stands after 4 to 9 s without a leader, as any does. It cannot win, but each try restarts the others' timers. Between two servers, each round of about 6 s
+is thus lost with a chance of a half. We tried to start such a server again, since that restarts only its own timer ([the patch](../experiments/pool/README.md)).
+
+| trials over 20 s, and the worst | as it is | with those starts |
+| --- | --- | --- |
+| One server is paused or cut off for 4 to 10 s: until its tasks have results | 0 of 60, 12 s | 1 of 58, 24 s |
+| The same for 5 to 8 s: until results flow steadily after its return | 3 of 38, 27 s | 5 of 40, 26 s |
+| Another dies 2 to 5 s after that return: likewise | 3 of 39, 36 s | 3 of 37, 32 s |
+
+It gained nothing, since a new start also costs the leaderships that the server rightly had. Blocking its requests for votes would need a reload of route permissions, which that release applies to one account only.
+Handing tasks out from the submitter meanwhile would be a scheduler of our own. So this cause stays, and is a known issue.
+
+**What `pool status` asks.** The leader's list of replicas would not do, since it remembers the highest entry that each ever had, and so calls an empty server current.
+**We then asked each server for its own health, which was wrong too:** between its tries, a stuck server calls itself healthy. So a mark is written to each stream, and a server is up once it has stored them all.
+Queues are left out of that: after two restarts of all servers one was broken on all three, and the submitter replaces such a queue anyway.
+
+## Resuming and following
+
+**A resume's earlier runs come from the submitter, and not through the engine.** Twenty vehicles write 34 GB in an hour, which three servers would each have to store, and copy to any that came back empty.
+The price is that a replay waits for the fleet's command. The runs are moved aside first. Left in place, they would have to be swapped for the new ones in several steps, and a kill between
+those, with the loss of the worker, would leave nothing to replay from.
+
+**`history --follow` copies the record, and not its lines,** which are many times larger. It prints only as far as the deed's checkpoint. Lines beyond that would come 3 s sooner,
+but a replay undoes a kill from outside, and a printed line cannot be taken back. Two copies' records differ in their bytes, so after a takeover it carries on by time.
+
 ## Questions that only real machines can answer
 
 We wrote the first two down beforehand, and then borrowed virtual machines for 24 core-hours. `bench/pool_machines.sh` has the steps.
@@ -161,7 +199,14 @@ cores without tasks for about 4 s, which a longer campaign would hide. The kerne
 ### Faults on those eight
 
 The [manual](../docs/pool.md#figures) has the figures. **One missed the 20 s.** A server was paused for 22 s, only 11 s after another had come back empty. Two streams elected leaders, but the queue's did not until the pause ended.
-We suppose that the empty server had not caught up with it. `pool status` does not yet say whether a server has. Each try to replace the queue in such a stretch also leaves a consumer behind, for seven days.
+That run left no detailed log, but [both causes that we found later](#servers-that-are-slow-to-come-back) fit it.
+
+### A second visit
+
+These were written down before the machines were borrowed again. One machine cannot answer them, since its 32 cores are shared with the servers of all eight and with other work.
+
+- **With less fetched ahead, and failures shrunk while seeds still run, do eight machines reach 7.2 times one, with and without shrinking?** If not, where does the rest go?
+- **At that rate of messages, is lost work done within 20 s** when one server after another fails as soon as `pool status` shows all as up, and does a paced fleet of twenty full vehicles still outlive a machine?
 
 ### Still open
 

@@ -35,10 +35,44 @@ class Pace {
   bool estimated_ = false;
 };
 
+// Has a pool begin each example as soon as the batches so far call for it. It takes them in their order, so
+// an example is wasted only if a later failure outranks it.
+class HeadStart {
+ public:
+  // A shorter campaign is over before its examples would have got far.
+  static constexpr std::size_t kLeastBatches = 200;
+
+  HeadStart(const Suite& suite, const ReportOptions& options, const std::filesystem::path& scratch)
+      : suite_(suite),
+        options_(options),
+        begin_(options.workforce.head_start(suite, options.as_drawn, scratch)) {}
+
+  void follow(const std::map<std::uint64_t, Json>& results) {
+    for (; results.contains(next_); ++next_) {
+      for (const Failure failure : results.at(next_).at("failures")) {
+        std::vector<ReportOptions::Rank>& begun = begun_[failure.group()];
+        const ReportOptions::Rank rank = options_.rank_of(suite_, failure);
+        if (std::ranges::count_if(begun, [&](const auto& other) { return other <= rank; }) >=
+            options_.examples)
+          continue;
+        begun.push_back(rank);
+        begin_(failure);
+      }
+    }
+  }
+
+ private:
+  const Suite& suite_;
+  const ReportOptions& options_;
+  std::function<void(const Failure&)> begin_;
+  std::uint64_t next_ = 0;                                         // batch
+  std::map<std::string, std::vector<ReportOptions::Rank>> begun_;  // by check
+};
+
 }  // namespace
 
 Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::path& folder,
-                const Workforce& workforce) {
+                const ReportOptions& options) {
   const std::optional<Standing> standing = suite.common_standing();
   if (const auto overload = analysis::overload_text(standing.value_or(Standing{}).one_bus_demand))
     fmt::print(stderr, "kestrel: {}\n", *overload);
@@ -54,8 +88,12 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
   std::size_t batches = 0;
   Tally sum;
   Pace pace(ledger.pending().size());
+  std::optional<HeadStart> head_start;
+  if (options.workforce.pool && ledger.pending().size() >= HeadStart::kLeastBatches)
+    head_start.emplace(suite, options, folder);
   const auto on_batch = [&](std::uint64_t batch, const Json& result) {
     ledger.record(batch, result);
+    if (head_start) head_start->follow(ledger.results());
     sum += result;
     const auto now = std::chrono::steady_clock::now();
     if (++batches < ledger.pending().size() && now - shown < period) return;
@@ -64,7 +102,7 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
                100 * batches / ledger.pending().size(), sum.runs, sum.failed_runs, sum.hours(),
                Seconds(now - began).count(), pace.time_left(ledger.pending().size() - batches));
   };
-  workforce.run(suite, {standing}, ledger.pending(), folder, on_batch);
+  options.workforce.run_batches(suite, standing, ledger.pending(), folder, on_batch);
   return sum_of(ledger.results());
 }
 

@@ -3,13 +3,13 @@
 
 #include <filesystem>
 
-#include "campaign/workforce.hpp"
+#include "campaign/report.hpp"
 
 namespace kestrel::campaign {
 
 // Runs what the shard's ledger in `folder` still lacks, with progress on standard error. Returns the
 // whole shard's tally.
 Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::path& folder,
-                const Workforce& workforce);
+                const ReportOptions& options);
 
 }  // namespace kestrel::campaign

@@ -76,26 +76,11 @@ Json count_by_source(const Suite& suite, const Tally& tally) {
            count([](const Failure& one) { return one.promise != kProgram && one.promise != kSimulator; })}};
 }
 
-std::vector<Example> make_examples(const Suite& suite, const std::vector<Failure>& failures,
-                                   const fs::path& scratch, const ReportOptions& options) {
-  if (failures.empty()) return {};
-  std::vector<std::uint64_t> indexes(failures.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::vector<Example> examples(failures.size());
-  options.workforce.run(suite, {{}, failures, options.as_drawn}, indexes, scratch,
-                        [&](std::uint64_t index, const Json& example) { examples[index] = example; });
-  return examples;
-}
-
 Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& folder,
                        const ReportOptions& options) {
-  // The first examples are new failures, and then those on a vehicle that is proved, which say more.
   std::vector<Failure> failures = tally.failures;
-  std::ranges::stable_sort(failures, {}, [&](const Failure& failure) {
-    const bool is_new =
-        options.baseline && options.baseline->is_new(failure.group(), suite.number_of(failure.run));
-    return std::pair(!is_new, failure.column);
-  });
+  std::ranges::stable_sort(failures, {},
+                           [&](const Failure& failure) { return options.rank_of(suite, failure); });
   Json groups = Json::object();
   std::map<std::string, int> seen;
   std::vector<Failure> chosen;
@@ -112,7 +97,8 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
     if (seen[failure.group()]++ < options.examples) chosen.push_back(failure);
   }
   if (!chosen.empty() && !options.as_drawn) fmt::print(stderr, "shrinking {} failures\n", chosen.size());
-  const std::vector<Example> examples = make_examples(suite, chosen, folder, options);
+  const std::vector<Example> examples =
+      options.workforce.make_examples(suite, chosen, options.as_drawn, folder);
   for (std::size_t index = 0; const Failure& failure : chosen)
     groups[failure.group()]["examples"].push_back(save_example(suite, failure, examples[index++], folder));
   return groups;
@@ -216,6 +202,12 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
 }
 
 }  // namespace
+
+// The first examples are new failures, and then those on a vehicle that is proved, which say more.
+ReportOptions::Rank ReportOptions::rank_of(const Suite& suite, const Failure& failure) const {
+  const bool is_new = baseline && baseline->is_new(failure.group(), suite.number_of(failure.run));
+  return {!is_new, failure.column};
+}
 
 bool report(const Suite& suite, const shard::Merged& merged, const fs::path& folder,
             const ReportOptions& options) {

@@ -18,6 +18,10 @@ struct ReportOptions {
   std::filesystem::path programs_junit;  // likewise, with only what says whether the programs passed
   junit::Gate gate;
   std::optional<Baseline> baseline;
+
+  // A check's examples are its failures of the lowest rank, and among equals the earliest.
+  using Rank = std::pair<bool, Column>;
+  [[nodiscard]] Rank rank_of(const Suite& suite, const Failure& failure) const;
 };
 
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.

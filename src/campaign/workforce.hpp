@@ -3,28 +3,27 @@
 
 #include <memory>
 
-#include "campaign/suite.hpp"
+#include "campaign/example.hpp"
 #include "pool/client.hpp"
 
 namespace kestrel::campaign {
 
-// A campaign has two stages. The items of the first are its batches, and those of the second are the failures
-// that are to be saved.
-struct Stage {
-  std::optional<Standing> common_standing{};
-  std::vector<Failure> failures{};
-  bool as_drawn = false;
-};
-
+// Programs get a folder under `scratch` meanwhile.
 struct Workforce {
   int jobs = core_count();
   std::shared_ptr<pool::Client> pool{};  // which does it all, if there is one
   std::vector<std::string> send{};       // to the pool, besides what the vehicle names
 
-  // `done` gets each item's Tally or Example once, in any order. Programs get a folder under `scratch`.
-  void run(const Suite& suite, const Stage& stage, std::span<const std::uint64_t> items,
-           const std::filesystem::path& scratch,
-           const std::function<void(std::uint64_t, const Json&)>& done) const;
+  // `done` gets each batch's Tally once, in any order.
+  void run_batches(const Suite& suite, const std::optional<Standing>& common,
+                   std::span<const std::uint64_t> batches, const std::filesystem::path& scratch,
+                   const std::function<void(std::uint64_t, const Json&)>& done) const;
+  [[nodiscard]] std::vector<Example> make_examples(const Suite& suite, std::span<const Failure> failures,
+                                                   bool as_drawn, const std::filesystem::path& scratch) const;
+  // Gives a function that has the pool begin an example that is likely to be wanted. Shrinking one can take a
+  // minute, for which most of a pool would stand idle after the last batch.
+  [[nodiscard]] std::function<void(const Failure&)> head_start(const Suite& suite, bool as_drawn,
+                                                               const std::filesystem::path& scratch) const;
 };
 
 // A program that lacks a library on one of the pool's machines would be blamed for failing there. So each

@@ -98,7 +98,7 @@ class CampaignCommand : public Command {
       junit::prepare(file);
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
-    const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.workforce);
+    const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_);
     if (shard.count == 1) {
       const bool passed = campaign::report(suite, shard::merge({&out_, 1}), out_, options_);
       if (options_.workforce.pool) options_.workforce.pool->remove_finished();

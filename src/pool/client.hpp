@@ -17,6 +17,7 @@ struct Order {
   int standing = 0;                             // see Posting
   std::function<void(Store&)> restore_notes{};  // every few seconds, and before anything is queued
   std::function<void()> meanwhile{};
+  std::function<Json(std::uint64_t item)> input_of{};  // for a job that may have had a head start
 };
 
 std::string id_of(Job job);
@@ -29,6 +30,9 @@ class Client {
   // Posts the job, unless the pool has it already, and has one result accepted for each item that is
   // wanted. Throws InputError if the job is cancelled or cannot be finished. The pool then keeps its results.
   void run(Job job, const Order& order);
+  // Starts one task of a job that is to be run() later, without waiting for it. If the pool does not answer,
+  // run() makes up for it.
+  void give_head_start(Job job, const std::string& title, const Task& task);
   // Until this, the same command finds their results on the pool. After it, that runs them afresh.
   void remove_finished();
   // Removes the job at once, with any results.

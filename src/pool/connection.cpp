@@ -83,6 +83,8 @@ Answer greet(const ServerAddress& server, const Credentials& credentials) {
   return turned_down ? Answer::wrong_token : Answer::none;
 }
 
+std::string padding_subject(const StreamShape& stream) { return fmt::format("padding.{}", stream.name); }
+
 natsMsg* as_message(const std::shared_ptr<void>& held) { return static_cast<natsMsg*>(held.get()); }
 
 }  // namespace
@@ -105,10 +107,6 @@ bool Message::redelivered() const {
   return Owned<jsMsgMetaData>(data, NATS(jsMsgMetaData_Destroy))->NumDelivered > 1;
 }
 
-void Message::still_working() const { NATS(natsMsg_InProgress)(as_message(message_), nullptr); }
-void Message::acknowledge() const { NATS(natsMsg_Ack)(as_message(message_), nullptr); }
-void Message::give_back() const { NATS(natsMsg_Nak)(as_message(message_), nullptr); }
-
 Subscription::Subscription(void* subscription)
     : subscription_(static_cast<natsSubscription*>(subscription), NATS(natsSubscription_Destroy)) {}
 
@@ -118,19 +116,6 @@ std::optional<Message> Subscription::next(std::chrono::milliseconds patience) {
   if (NATS(natsSubscription_NextMsg)(&message, subscription, patience.count()) != NATS_OK)
     return std::nullopt;
   return Message(message);
-}
-
-std::optional<Message> Subscription::fetch() {
-  jsFetchRequest request{};
-  request.Expires = kAnswerMs * 1'000'000;
-  request.Batch = 1;
-  request.NoWait = true;
-  natsMsgList list{};
-  auto* subscription = static_cast<natsSubscription*>(subscription_.get());
-  NATS(natsSubscription_FetchRequest)(&list, subscription, &request);
-  const Owned<natsMsgList> freed(&list, NATS(natsMsgList_Destroy));
-  if (list.Count == 0) return std::nullopt;
-  return Message(std::exchange(list.Msgs[0], nullptr));
 }
 
 struct Connection::Handles {
@@ -160,9 +145,11 @@ void require_quorum(const Answers& answers) {
     throw Unavailable("the servers that answer are no quorum");
 }
 
-Connection::Connection(const Settings& settings, const Credentials& credentials, Clock::duration patience) {
+Connection::Connection(const Settings& settings, const Credentials& credentials, Clock::duration patience,
+                       const char* user) {
   natsConnection* connection = nullptr;
   const Owned<natsOptions> wanted = options_for(settings.servers, credentials);
+  if (user != nullptr) check_nats(NATS(natsOptions_SetUserInfo)(wanted.get(), user, user));
   insist(patience, [&] {
     if (NATS(natsConnection_Connect)(&connection, wanted.get()) == NATS_OK) return;
     greet_servers(settings, credentials);
@@ -193,6 +180,11 @@ void Connection::announce(const std::string& subject, std::string_view text) {
                                           static_cast<int>(text.size())));
 }
 
+void Connection::ask(const std::string& subject, std::string_view text, const std::string& reply_to) {
+  check_nats(NATS(natsConnection_PublishRequest)(live().connection.get(), subject.c_str(), reply_to.c_str(),
+                                                 text.data(), static_cast<int>(text.size())));
+}
+
 std::string Connection::request(const std::string& subject, std::string_view text) {
   natsMsg* reply = nullptr;
   check_nats(NATS(natsConnection_Request)(&reply, live().connection.get(), subject.c_str(), text.data(),
@@ -217,17 +209,30 @@ bool Connection::has_stream(const StreamShape& stream) {
 }
 
 void Connection::add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept) {
-  const char* subjects = stream.subjects;
+  const std::string padding = padding_subject(stream);
+  std::array subjects{stream.subjects, padding.c_str()};
   jsStreamConfig config;
   NATS(jsStreamConfig_Init)(&config);
   config.Name = stream.name;
-  config.Subjects = &subjects;
-  config.SubjectsLen = 1;
+  config.Subjects = subjects.data();
+  config.SubjectsLen = subjects.size();
   config.MaxMsgsPerSubject = 1;
   config.MaxAge = std::chrono::nanoseconds(longest_kept).count();
   config.Replicas = replicas;
   config.AllowDirect = true;
   check_nats(NATS(js_AddStream)(nullptr, live().streams.get(), &config, nullptr, nullptr));
+}
+
+std::uint64_t Connection::mark(const StreamShape& stream) {
+  put(padding_subject(stream), "mark");
+  return get(stream, padding_subject(stream)).sequence;
+}
+
+void Connection::force_snapshot(const StreamShape& stream) {
+  std::string noise(256 << 10, '\0');  // which the servers cannot compress
+  std::ranges::generate(noise, std::minstd_rand(std::random_device()()));
+  for (std::size_t sent = 0; sent < 9 << 20; sent += noise.size()) put(padding_subject(stream), noise);
+  mark(stream);
 }
 
 void Connection::put(const std::string& subject, std::string_view text) {
@@ -264,11 +269,8 @@ std::vector<std::string> Connection::get_some(const StreamShape& stream,
                                               std::span<const std::string> subjects) {
   const std::string inbox = "_INBOX." + unique_name();
   Subscription replies = listen(inbox);
-  for (const std::string& subject : subjects) {
-    const std::string request = fmt::format("$JS.API.DIRECT.GET.{}.{}", stream.name, subject);
-    check_nats(NATS(natsConnection_PublishRequest)(live().connection.get(), request.c_str(), inbox.c_str(),
-                                                   nullptr, 0));
-  }
+  for (const std::string& subject : subjects)
+    ask(fmt::format("$JS.API.DIRECT.GET.{}.{}", stream.name, subject), "", inbox);
   std::vector<std::string> texts;
   for (std::size_t count = 0; count < subjects.size(); ++count) {
     const std::optional<Message> reply = replies.next(std::chrono::milliseconds(kAnswerMs));
@@ -327,15 +329,24 @@ std::optional<Backlog> Connection::backlog(const StreamShape& stream, const std:
   return Backlog{info->NumPending, static_cast<std::uint64_t>(info->NumAckPending)};
 }
 
-Subscription Connection::pull_from(const StreamShape& stream, const std::string& consumer) {
-  jsSubOptions options;
-  NATS(jsSubOptions_Init)(&options);
-  options.Stream = stream.name;
-  options.Consumer = consumer.c_str();
-  natsSubscription* made = nullptr;
-  check_nats(NATS(js_PullSubscribe)(&made, live().streams.get(), nullptr, consumer.c_str(), nullptr, &options,
-                                    nullptr));
-  return Subscription(made);
+void Connection::answer(const Message& message, std::string_view word) {
+  attempt([&] { announce(message.reply_to(), word); });
+}
+
+Puller::Puller(Connection& connection, const StreamShape& stream, const std::string& consumer)
+    : connection_(connection),
+      subject_(fmt::format("$JS.API.CONSUMER.MSG.NEXT.{}.{}", stream.name, consumer)),
+      inbox_("_INBOX." + unique_name()),
+      replies_(connection.listen(inbox_)) {}
+
+// A reply with no text says that there is nothing, or nobody to answer.
+std::optional<Message> Puller::fetch() {
+  while (std::optional<Message> late = replies_.next({})) {
+    if (!late->text().empty()) return late;
+  }
+  connection_.ask(subject_, R"({"batch": 1, "no_wait": true})", inbox_);
+  std::optional<Message> reply = replies_.next(kLongestAnswer);
+  return reply && !reply->text().empty() ? reply : std::nullopt;
 }
 
 std::string unique_name() {

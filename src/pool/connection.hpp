@@ -61,11 +61,8 @@ class Message {
 
   [[nodiscard]] std::string_view text() const;
   [[nodiscard]] std::string reply_to() const;
-  // The rest is for a consumer's message. None waits for an answer: if it is lost, the message comes again.
+  // Of a consumer's message.
   [[nodiscard]] bool redelivered() const;
-  void still_working() const;
-  void acknowledge() const;
-  void give_back() const;
 
  private:
   std::shared_ptr<void> message_;
@@ -76,8 +73,6 @@ class Subscription {
   explicit Subscription(void* subscription);
 
   std::optional<Message> next(std::chrono::milliseconds patience);
-  // From a consumer. Empty if it has nothing just now.
-  std::optional<Message> fetch();
 
  private:
   std::shared_ptr<void> subscription_;
@@ -92,6 +87,9 @@ using Answers = std::map<std::string, Answer>;  // by server
 Answers greet_servers(const Settings& settings, const Credentials& credentials);
 // Throws Unavailable.
 void require_quorum(const Answers& answers);
+
+// The user that may ask the servers about themselves. It reaches no stream.
+inline constexpr const char* kMonitor = "monitor";
 
 struct StreamShape {
   const char* name;
@@ -114,7 +112,7 @@ class Connection {
  public:
   // If no server accepts it in time, it throws as greet_servers() does.
   Connection(const Settings& settings, const Credentials& credentials,
-             Clock::duration patience = kFirstContact);
+             Clock::duration patience = kFirstContact, const char* user = nullptr);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
@@ -122,11 +120,17 @@ class Connection {
   [[nodiscard]] bool connected() const;
   // Without a receipt.
   void announce(const std::string& subject, std::string_view text);
+  void ask(const std::string& subject, std::string_view text, const std::string& reply_to);
   std::string request(const std::string& subject, std::string_view text);
   Subscription listen(const std::string& subjects);
 
   bool has_stream(const StreamShape& stream);
   void add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept);
+  // Adds a message that means nothing, and gives its sequence number.
+  std::uint64_t mark(const StreamShape& stream);
+  // Has the stream's servers take a new snapshot, as they do after every 8 MiB. It is what they give a
+  // replica that is far behind.
+  void force_snapshot(const StreamShape& stream);
   // Returns once a majority of the stream's servers have it.
   void put(const std::string& subject, std::string_view text);
   // Likewise, but only in place of the message with that sequence number. Gives the new number.
@@ -143,13 +147,33 @@ class Connection {
   void delete_consumer(const StreamShape& stream, const std::string& name);
   // Empty if there is no such consumer.
   std::optional<Backlog> backlog(const StreamShape& stream, const std::string& consumer);
-  Subscription pull_from(const StreamShape& stream, const std::string& consumer);
+  // For a consumer's message. None throws or waits: if the word is lost, the message comes again.
+  void renew(const Message& message) { answer(message, "+WPI"); }
+  void acknowledge(const Message& message) { answer(message, "+ACK"); }
+  void give_back(const Message& message) { answer(message, "-NAK"); }
 
  private:
+  void answer(const Message& message, std::string_view word);
   struct Handles;
   [[nodiscard]] const Handles& live() const;
 
   std::unique_ptr<Handles> handles_;
+};
+
+// One thread's way to a consumer. The client's own would wait for a message, and so keep a core from other
+// work.
+class Puller {
+ public:
+  Puller(Connection& connection, const StreamShape& stream, const std::string& consumer);
+
+  // Empty if the consumer has nothing just now. Throws Unavailable.
+  std::optional<Message> fetch();
+
+ private:
+  Connection& connection_;
+  std::string subject_;
+  std::string inbox_;
+  Subscription replies_;
 };
 
 // Hexadecimal digits that nothing else in the pool has.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "os/file_lock.hpp"
+#include "pool/health.hpp"
 #include "pool/server.hpp"
 #include "pool/worker.hpp"
 #include "vehicle/input_error.hpp"
@@ -33,7 +34,8 @@ os::FileLock claim_folder(const fs::path& folder) {
   return lock;
 }
 
-int run_worker(const Settings& settings, const Credentials& credentials, const WorkerOptions& options) {
+int run_worker(const Settings& settings, const Credentials& credentials, const WorkerOptions& options,
+               const std::optional<Server>& server) {
   std::optional<Connection> connection;
   for (bool told = false; !connection && !leaving;) {
     try {
@@ -46,6 +48,10 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
   }
   if (!connection) return 0;
   fmt::print(stderr, "joined the pool with {} cores, in {}\n", options.cores, options.folder.string());
+  const std::jthread helper([&](const std::stop_token& stop) {
+    if (server && settings.servers.size() > 1)
+      help_to_catch_up(server->address(), credentials, Store(*connection), stop);
+  });
   work(*connection, options, leaving);
   return 0;
 }
@@ -70,7 +76,7 @@ int join(const Settings& settings, const JoinOptions& options) {
   }
   // In a process of its own, so that a task that kills it costs the pool neither a machine nor a server.
   const auto start_worker = [&] {
-    return os::Child("worker", [&] { return run_worker(settings, credentials, working); });
+    return os::Child("worker", [&] { return run_worker(settings, credentials, working, server); });
   };
   os::Child worker = start_worker();
   bool was_full = false;

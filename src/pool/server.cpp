@@ -103,18 +103,23 @@ Server::Server(const Settings& settings, const ServerAddress& listen, fs::path f
 }
 
 // Whatever is not named here is off: monitoring, gateways, leaf nodes, MQTT and WebSocket.
+// Only a certificate admits a client. A user's name then says which account it wants, so passwords guard
+// nothing.
 std::string Server::configuration() const {
   constexpr std::string_view kTls =
       R"(tls { cert_file: "certificate.pem", key_file: "key.pem", ca_file: "authority.pem", verify: true, timeout: 5 })";
-  std::string text = fmt::format(R"(server_name: "{}"
-listen: "{}"
-{}
-max_payload: {}
+  std::string text = fmt::format(R"(server_name: "{0}"
+listen: "{1}"
+{2}
+max_payload: {3}
 ping_interval: "2s"
 write_deadline: "2s"
 jetstream {{ store_dir: ".", max_memory_store: 1MB }}
+accounts {{ $SYS {{ users: [{{user: {4}, password: {4}}}] }} }}
+authorization {{ users: [{{user: member, password: member}}], timeout: 10 }}
+no_auth_user: member
 )",
-                                 own_.name(), listen_.name(), kTls, kLongestMessage);
+                                 own_.name(), listen_.name(), kTls, kLongestMessage, kMonitor);
   if (all_.size() == 1) return text;
   std::vector<std::string> routes;
   routes.reserve(all_.size());

@@ -19,6 +19,7 @@ class Server {
   void stop();
   [[nodiscard]] bool has_ended() const { return process_.has_ended(); }
   // As KESTREL_POOL has it.
+  [[nodiscard]] const ServerAddress& address() const { return own_; }
   [[nodiscard]] std::string name() const { return own_.name(); }
 
  private:

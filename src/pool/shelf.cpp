@@ -63,10 +63,12 @@ std::uint64_t shelve(const fs::path& folder, const fs::path& place) {
   return bytes;
 }
 
-ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder, Inspect inspect)
+ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder,
+                         std::set<std::string> open, Inspect inspect)
     : connection_(connection),
       requests_(connection.listen(shelf_subject(machine))),
       folder_(std::move(folder)),
+      open_(std::move(open)),
       inspect_(std::move(inspect)) {}
 
 void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
@@ -85,13 +87,14 @@ std::string ShelfKeeper::answer(const Json& request) const {
   const fs::path path = request.at("folder").get<std::string>();
   const fs::path folder = beneath(folder_, path);
   const bool on_shelf = *path.begin() == kShelf;
-  if (!on_shelf && *path.begin() != "jobs") throw std::runtime_error("that folder holds no results");
+  if (!open_.contains(*path.begin())) throw std::runtime_error("that folder holds no results");
   if (request.contains("file")) {
     const fs::path file = beneath(folder, request["file"].get<std::string>());
     std::ifstream input(file, std::ios::binary);
-    std::string piece(kPieceBytes, '\0');
-    piece.resize(
-        input.seekg(request.at("offset").get<std::streamoff>()).read(piece.data(), kPieceBytes).gcount());
+    std::string piece(std::min(kPieceBytes, request.value("bytes", kPieceBytes)), '\0');
+    piece.resize(input.seekg(request.at("offset").get<std::streamoff>())
+                     .read(piece.data(), std::ssize(piece))
+                     .gcount());
     if (!input && !input.eof()) throw std::system_error(errno, std::generic_category(), file);
     return piece;
   }
@@ -126,17 +129,29 @@ std::map<std::string, std::uint64_t> list_files(Connection& connection, const Re
   return Json::from_cbor(ask_keeper(connection, from, {}));
 }
 
+void read_file(Connection& connection, const RemoteFolder& from, const std::string& file,
+               std::uint64_t offset, const std::function<void(std::string_view)>& take) {
+  for (;; offset += kPieceBytes) {
+    const std::string piece = ask_keeper(connection, from, {{"file", file}, {"offset", offset}});
+    take(piece);
+    if (piece.size() < kPieceBytes) return;
+  }
+}
+
+std::string read_head(Connection& connection, const RemoteFolder& from, const std::string& file,
+                      std::size_t bytes) {
+  return ask_keeper(connection, from, {{"file", file}, {"offset", 0}, {"bytes", bytes}});
+}
+
 void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file,
                 const fs::path& to_folder) {
   const fs::path copy = beneath(to_folder, file);
   fs::create_directories(copy.parent_path());
   std::ofstream output(copy, std::ios::binary);
-  for (std::uint64_t offset = 0;; offset += kPieceBytes) {
-    const std::string piece = ask_keeper(connection, from, {{"file", file}, {"offset", offset}});
+  read_file(connection, from, file, 0, [&](std::string_view piece) {
     if (!output.write(piece.data(), std::ssize(piece)).flush())
       throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
-    if (piece.size() < kPieceBytes) break;
-  }
+  });
   vehicle::sync_to_disk(copy);
   for (fs::path folder = copy; folder != to_folder;) vehicle::sync_to_disk(folder = folder.parent_path());
 }

@@ -20,11 +20,11 @@ std::uint64_t shelve(const std::filesystem::path& folder, const std::filesystem:
 // Answers a question about a folder on the machine that has it, which saves copying it. It may throw.
 using Inspect = std::function<std::string(const std::filesystem::path& folder, const std::string& question)>;
 
-// The worker's side.
+// The side of the machine that has the files. It answers only for the folders in `folder` that are `open`.
 class ShelfKeeper {
  public:
   ShelfKeeper(Connection& connection, const std::string& machine, std::filesystem::path folder,
-              Inspect inspect);
+              std::set<std::string> open, Inspect inspect = {});
   void answer_one(std::chrono::milliseconds patience);
 
  private:
@@ -33,6 +33,7 @@ class ShelfKeeper {
   Connection& connection_;
   Subscription requests_;
   std::filesystem::path folder_;
+  std::set<std::string> open_;
   Inspect inspect_;
 };
 
@@ -51,6 +52,11 @@ class ShelfSweeper {
 
 // These throw Unavailable. The first gives the files' sizes, by their paths from the folder.
 std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from);
+// Passes on the file's bytes from `offset` to its end, piece by piece.
+void read_file(Connection& connection, const RemoteFolder& from, const std::string& file,
+               std::uint64_t offset, const std::function<void(std::string_view)>& take);
+std::string read_head(Connection& connection, const RemoteFolder& from, const std::string& file,
+                      std::size_t bytes);
 // Returns once the copy is on the disk. Throws InputError if it cannot be written.
 void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file,
                 const std::filesystem::path& to_folder);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "pool/health.hpp"
 #include "pool/roster.hpp"
 #include "pool/store.hpp"
 #include "vehicle/input_error.hpp"
@@ -37,9 +38,6 @@ Json survey(const Settings& settings) {
   const std::vector<Heartbeat> machines = roster.machines();
   Json found{
       {"servers", Json::array()}, {"machines", machines}, {"jobs", Json::array()}, {"trouble", nullptr}};
-  constexpr auto kStates = std::to_array<const char*>({"no answer", "up", "another token"});
-  for (const auto& [server, answer] : answers)
-    found["servers"].push_back({{"name", server}, {"state", kStates.at(static_cast<std::size_t>(answer))}});
   try {
     // A leader that has just lost the others still answers for some seconds.
     require_quorum(answers);
@@ -51,6 +49,17 @@ Json survey(const Settings& settings) {
     });
   } catch (const Unavailable& error) {
     found["trouble"] = error.what();
+  }
+  std::set<std::string> answering;
+  for (const auto& [server, answer] : answers) {
+    if (answer == Answer::accepts) answering.insert(server);
+  }
+  const std::set<std::string> up = caught_up_among(answering, settings, credentials, Store(connection));
+  constexpr auto kStates = std::to_array<const char*>({"no answer", "catching up", "another token"});
+  for (const auto& [server, answer] : answers) {
+    found["servers"].push_back(
+        {{"name", server},
+         {"state", up.contains(server) ? "up" : kStates.at(static_cast<std::size_t>(answer))}});
   }
   return found;
 }

@@ -10,6 +10,7 @@ namespace {
 constexpr StreamShape kJobs{"JOBS", "jobs.*"};
 constexpr StreamShape kWork{"WORK", "work.>"};
 constexpr StreamShape kKept{"KEPT", "kept.>"};
+constexpr std::array kStreams{kKept, kWork, kJobs};
 // For a job whose submitter never comes back.
 constexpr std::chrono::days kLongestKept{7};
 constexpr std::size_t kPartBytes = 256 << 10;
@@ -46,9 +47,26 @@ bool is_name(std::string_view text) {
 
 void Store::create_if_absent(int replicas) {
   // The jobs come last, so whoever can read them finds the rest.
-  for (const StreamShape& stream : {kKept, kWork, kJobs}) {
+  for (const StreamShape& stream : kStreams) {
     if (!engine_.has_stream(stream)) engine_.add_stream(stream, replicas, kLongestKept);
   }
+}
+
+Marks Store::mark_streams() {
+  Marks marks;
+  for (const StreamShape& stream : kStreams) marks[stream.name] = engine_.mark(stream);
+  return marks;
+}
+
+void Store::force_snapshot(const std::string& stream) {
+  for (const StreamShape& shape : kStreams) {
+    if (shape.name == stream) return engine_.force_snapshot(shape);
+  }
+  // One is taken when a queue is deleted, but only if the list then differs from the last.
+  const std::array queues{unique_name(), unique_name()};
+  for (const std::string& queue : queues)
+    engine_.add_consumer(kWork, queue, "work.none", kLease, kLongestElection);
+  for (const std::string& queue : queues) engine_.delete_consumer(kWork, queue);
 }
 
 std::vector<Posting> Store::postings() {
@@ -123,6 +141,10 @@ void Store::enqueue(const Posting& posting, std::span<const Task> tasks) {
   }
 }
 
+std::vector<std::uint64_t> Store::items_queued(const Posting& posting) {
+  return items_among(kWork, task_subject(posting, "*"));
+}
+
 void Store::close_queue(const Posting& posting) {
   engine_.purge(kWork, task_subject(posting, "*"));
   engine_.delete_consumer(kWork, posting.queue);
@@ -132,7 +154,7 @@ std::optional<Backlog> Store::backlog(const Posting& posting) {
   return engine_.backlog(kWork, posting.queue);
 }
 
-Subscription Store::tasks_of(const Posting& posting) { return engine_.pull_from(kWork, posting.queue); }
+Puller Store::tasks_of(const Posting& posting) { return {engine_, kWork, posting.queue}; }
 
 void Store::put_outcome(const std::string& job, const Outcome& outcome) {
   engine_.put(outcome_subject(job, outcome.item), text_of(outcome));
@@ -143,16 +165,16 @@ bool Store::has_outcome(const std::string& job, std::uint64_t item) {
 }
 
 std::vector<std::uint64_t> Store::items_with_outcomes(const std::string& job) {
-  return items_among(outcome_subject(job, "*"));
+  return items_among(kKept, outcome_subject(job, "*"));
 }
 
 std::vector<std::uint64_t> Store::items_with_notes(const std::string& job, const std::string& kind) {
-  return items_among(note_subject(job, kind + ".*"));
+  return items_among(kKept, note_subject(job, kind + ".*"));
 }
 
-std::vector<std::uint64_t> Store::items_among(const std::string& subjects) {
+std::vector<std::uint64_t> Store::items_among(const StreamShape& stream, const std::string& subjects) {
   std::vector<std::uint64_t> items;
-  for (const std::string& subject : engine_.list(kKept, subjects))
+  for (const std::string& subject : engine_.list(stream, subjects))
     items.push_back(std::stoull(subject.substr(subject.rfind('.') + 1)));
   return items;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <condition_variable>
 #include <thread>
 
@@ -19,9 +20,10 @@ using namespace std::chrono_literals;
 
 // A task is given up after its first try and this many more.
 constexpr std::size_t kMostRetries = 4;
-// While a job's tasks are shorter than this, each core has its next one fetched ahead. Longer ones would only
-// be kept from idle machines.
-constexpr auto kShortTask = 1s;
+// A task is fetched ahead for each core that is likely to come free within this time. More would only be kept
+// from idle machines.
+constexpr auto kLead = 400ms;
+constexpr auto kLongestWaitForCore = 3s;
 constexpr auto kEmptyQueuePause = 200ms;
 // For each core. Taking standing tasks at this pace spreads them over the machines by their cores.
 constexpr auto kStandingPause = 600ms;
@@ -40,7 +42,7 @@ struct Assignment {
   bool withdrawn = false;
   std::string refusal;
   int lanes = 0;
-  bool short_tasks = false;
+  std::optional<std::chrono::duration<double>> usual_length;  // of its latest tasks
   bool was_empty = true;
   Clock::time_point next_fetch{};
 };
@@ -66,8 +68,8 @@ class Worker {
     std::vector<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
     threads.emplace_back([this] {
-      for (ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder, options_.inspect); !stopping_;)
-        keeper.answer_one(200ms);
+      ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder, {kShelf, "jobs"}, options_.inspect);
+      while (!stopping_) keeper.answer_one(200ms);
     });
     int lanes = 0;
     bool was_connected = true;
@@ -166,7 +168,7 @@ class Worker {
   }
 
   void run_lane() {
-    std::map<std::string, Subscription> queues;
+    std::map<std::string, Puller> queues;
     for (std::unique_lock lock(mutex_); !stopping_;) {
       std::erase_if(queues, [&](const auto& queue) {
         return std::ranges::none_of(
@@ -196,7 +198,7 @@ class Worker {
       if (task && posting.standing != 0) job->next_fetch += kStandingPause / options_.cores;
       if (task && heartbeat_.tasks[posting.id].contains(task->item)) {
         // Either it is a standby, which is for another machine, or only its lease has lapsed.
-        if (posting.standing != 0) message->give_back();
+        if (posting.standing != 0) connection_.give_back(*message);
       } else if (task) {
         task->again |= message->redelivered();
         const auto held = heartbeat_.tasks[posting.id].insert(task->item);
@@ -216,14 +218,16 @@ class Worker {
   [[nodiscard]] std::shared_ptr<Assignment> choose() const {
     std::shared_ptr<Assignment> best;
     if (!heartbeat_.trouble.empty()) return best;
+    double soon_free = 0;
     for (const auto& [id, job] : jobs_) {
+      if (job->usual_length) soon_free += std::min(job->lanes, options_.cores) * (kLead / *job->usual_length);
       const bool ready = job->refusal.empty() && Clock::now() >= job->next_fetch;
       if (ready && job->lanes < job->posting.standing) return job;
       if (ready && job->posting.standing == 0 &&
           (!best || std::tie(job->lanes, job->next_fetch) < std::tie(best->lanes, best->next_fetch)))
         best = job;
     }
-    return best && (busy_lanes_ < options_.cores || best->short_tasks) ? best : nullptr;
+    return busy_lanes_ < options_.cores + std::round(soon_free) ? best : nullptr;
   }
 
   void handle(Assignment& job, const Posting& posting, const Task& task, const Message& message) {
@@ -235,7 +239,7 @@ class Worker {
         throw LetGo();
       if (Clock::now() - renewed < kHeartbeatPeriod) return;
       renewed = Clock::now();
-      if (connection_.connected()) message.still_working();
+      connection_.renew(message);
     };
     const auto persist = [&](const auto& call) {
       for (; !attempt(call); std::this_thread::sleep_for(100ms)) keep_lease();
@@ -254,7 +258,7 @@ class Worker {
       if (task.again) {
         bool finished = false;
         persist([&] { finished = store_.has_outcome(id, task.item); });
-        if (finished) return message.acknowledge();
+        if (finished) return connection_.acknowledge(message);
         persist([&] { outcome.tries = store_.tries(id, task.item); });
         if (outcome.tries.size() < kMostRetries) {
           // A task that kills its worker must not take the same others with it each time.
@@ -270,7 +274,7 @@ class Worker {
         ++finished_;
       }
       persist([&] { store_.put_outcome(id, outcome); });
-      return message.acknowledge();
+      return connection_.acknowledge(message);
     } catch (const RunnerFailed& error) {
       failure = error.what();
       fmt::print(stderr, "job {}, task {}: {}\n", id, task.item, failure);
@@ -282,16 +286,16 @@ class Worker {
     } catch (const LetGo&) {
     }
     if (earlier) attempt([&] { note_try(failure); });
-    message.give_back();
+    connection_.give_back(message);
   }
 
   Json perform_on_a_core(Assignment& job, const Task& task, const std::function<void()>& keep_lease) {
     const Clock::time_point fetched = Clock::now();
     const Turn core(cores_, [&] {
       keep_lease();
-      if (Clock::now() - fetched < 3 * kShortTask) return;
+      if (Clock::now() - fetched < kLongestWaitForCore) return;
       const std::lock_guard lock(mutex_);
-      job.short_tasks = false;
+      job.usual_length.reset();
       throw LetGo();
     });
     Json result = job.copy.perform(task, [&] {
@@ -299,7 +303,7 @@ class Worker {
       keep_lease();
     });
     const std::lock_guard lock(mutex_);
-    job.short_tasks = core.length() < kShortTask;
+    job.usual_length = 0.8 * job.usual_length.value_or(core.length()) + 0.2 * core.length();
     return result;
   }
 

@@ -111,9 +111,12 @@ bool is_same(const Json& one, const Json& other) {
 }  // namespace
 
 std::string this_program() {
-  std::ostringstream bytes;
-  bytes << std::ifstream("/proc/self/exe").rdbuf();
-  return fmt::format("{:016x}", std::hash<std::string_view>{}(bytes.view()));
+  static const std::string kHash = [] {
+    std::ostringstream bytes;
+    bytes << std::ifstream("/proc/self/exe").rdbuf();
+    return fmt::format("{:016x}", std::hash<std::string_view>{}(bytes.view()));
+  }();
+  return kHash;
 }
 
 Shard parse_shard(std::string_view text) {

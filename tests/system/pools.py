@@ -182,6 +182,12 @@ class Pool(contextlib.ExitStack):
 
         return eventually(read, "a quorum", 300)
 
+    def await_all_up(self):
+        def states():
+            return {server["state"] for server in self.status()["servers"]}
+
+        eventually(lambda: states() == {"up"}, "every server has caught up", 300)
+
 
 def items_done(folder):
     """As the ledger lists them."""

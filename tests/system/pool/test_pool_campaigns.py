@@ -290,3 +290,20 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
         assert cause in submit.output() and "give it to --send" in submit.output()
         assert not (rig.out / "summary.json").exists()
     rig.expect_one_machines_results(rig.submit("--send", "extra", name="second"))
+
+
+def test_failures_are_shrunk_while_seeds_are_still_running(make_pool, root, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=2)
+    campaign = "campaign", root / "vehicles/nodes-3.toml", "--protocol", "totcan", "--relentless"
+    campaign += "--duration", 0.2, "--examples", 1
+    assert pool.kestrel(*campaign, "--seeds", 200, "--jobs", 2, "--out", "alone").returncode == 1
+    pool.submit(*campaign, "--seeds", 200, "--out", "pooled").wait(1)
+    assert results_of(tmp_path / "pooled") == results_of(tmp_path / "alone")
+    assert pool.status()["jobs"] == []
+
+    def unfinished():
+        return {job["title"].split()[0]: job["tasks_left"] > 0 for job in pool.status()["jobs"]}
+
+    pool.submit(*campaign, "--seeds", 100_000, "--out", "long", name="long")
+    eventually(lambda: unfinished() == {"campaign": True, "failures": False}, "an early example", 300)

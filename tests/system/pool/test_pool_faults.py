@@ -85,3 +85,19 @@ def test_a_server_keeps_its_files_unless_a_power_loss_may_have_torn_them(make_po
         damage()
         machine.start(cores=0)
         assert not pool.status()["jobs"]
+
+
+def test_a_server_is_up_only_once_it_has_caught_up(make_pool):
+    pool = make_pool(3, network=can_make_networks())
+    first, second, third = (machine.start(cores=0) for machine in pool.servers)
+    pool.await_all_up()
+    third.die(), first.pause(), second.pause()
+    third.start(cores=0).join.says("serving")
+
+    def state_of_third():
+        servers = json.loads(pool.kestrel("pool", "status", "--json").stdout or "{}").get("servers", [])
+        return {server["state"] for server in servers if server["name"] == third.serve} - {"no answer"}
+
+    assert eventually(state_of_third, "its answer", 300) == {"catching up"}
+    first.resume(), second.resume()
+    pool.await_all_up()

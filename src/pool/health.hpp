@@ -1,0 +1,21 @@
+// Whether the servers have caught up with each other. Until all have, the pool cannot spare one.
+#pragma once
+
+#include <set>
+#include <stop_token>
+
+#include "pool/store.hpp"
+
+namespace kestrel::pool {
+
+// Those of these that store what is written now. A server's own health check would not do, since it passes
+// one that is stuck.
+std::set<std::string> caught_up_among(const std::set<std::string>& servers, const Settings& settings,
+                                      const Credentials& credentials, Store store);
+
+// A server that came back empty can be stuck for good on its leader's snapshot (journal/pool.md). Whenever
+// this one is slow to catch up, this has a new snapshot taken.
+void help_to_catch_up(const ServerAddress& server, const Credentials& credentials, Store store,
+                      const std::stop_token& stop);
+
+}  // namespace kestrel::pool
