@@ -4,7 +4,7 @@
 
 #include "cli/fleet_on_pool.hpp"
 #include "cli/pool_arguments.hpp"
-#include "fleet/earlier_fleet.hpp"
+#include "fleet/pooled/resume.hpp"
 #include "fleet/pooled/submit.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
@@ -52,8 +52,6 @@ class FleetCommand final : public Command {
     if (shard_) spec.shard = shard::parse_shard(*shard_);
     if (standby_ && !(pool_.wanted && given_.realtime))
       throw vehicle::InputError("--standby needs --pool and --realtime");
-    if (pool_.wanted && given_.resume)
-      throw vehicle::InputError("--pool takes no --resume: the disks are on this machine");
     const std::shared_ptr<pool::Client> client = pool_.connect(spec.shard.value_or(shard::Shard{}));
     if (client) spec.shard.reset();
     kinds_.emplace(kEveryOther, Kind{given_, {}});
@@ -109,20 +107,20 @@ class FleetCommand final : public Command {
 
   // Each vehicle's file is matched to its own record. One that never started has none, and starts now.
   void carry_over_each(const std::optional<shard::Shard>& shard) {
-    for (const std::uint64_t found : fleet::items_in(given_.out)) {
+    for (const auto& [found, folder] : fleet::pooled::runs_to_resume(given_.out)) {
       const int item = static_cast<int>(found);
       if (std::cmp_greater_equal(found, vehicles_) || (shard && !shard->has(found)) ||
-          !store::holds_run(folder_of(item)))
+          !store::holds_run(folder))
         continue;
       resumed_.insert(item);
-      if (!record::has_begun(folder_of(item) / record::kRecordFile)) {
-        sim::refuse_resume(folder_of(item),
+      if (!record::has_begun(folder / record::kRecordFile)) {
+        sim::refuse_resume(folder,
                            "it has disks but no record; restore that, or move the folder away "
                            "to start this vehicle afresh");
       }
-      if (record::Reader(folder_of(item)).info().vehicle == kind_of(item).job.vehicle) continue;
+      if (record::Reader(folder).info().vehicle == kind_of(item).job.vehicle) continue;
       Kind kind{kind_of(item).given, {}};
-      kind.given.out = folder_of(item);
+      kind.given.out = folder;
       kind.job = kind.given.job();
       kind.options = kind.given.options(kind.job);
       deploy::deploy(kind.job.vehicle, kind.job.protocol);

@@ -3,6 +3,7 @@
 #include "campaign/workforce.hpp"
 #include "cli/outputs.hpp"
 #include "fleet/pooled/copy.hpp"
+#include "fleet/pooled/papers.hpp"
 #include "pool/files.hpp"
 #include "record/run_json.hpp"
 #include "vehicle/scenario_file.hpp"
@@ -61,10 +62,12 @@ pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) 
     kind.options.provenance.inputs = inputs_in(plan.at("provenance"));
     campaign::require_submitters_start(campaign::start_programs(kind.job, place.scratch), plan.at("start"));
   }
+  const fleet::pooled::Stamps resumed = job.plan.at("resumed");
   const auto client = std::make_shared<pool::Client>(place.settings, std::chrono::minutes(1));
   return [=](const pool::Task& task) {
     return fleet::pooled::fly_copy(client->connection(), place, task,
-                                   member_of(kinds, static_cast<int>(task.item)));
+                                   member_of(kinds, static_cast<int>(task.item)),
+                                   resumed.contains(task.item) ? resumed.at(task.item) : "");
   };
 }
 

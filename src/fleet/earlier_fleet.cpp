@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "fleet/pooled/papers.hpp"
+#include "fleet/pooled/resume.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
@@ -107,8 +107,7 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
                                                 folder_name(*found.rbegin()), spec.vehicles));
   }
   if (!spec.resume) return;
-  if (pooled::is_on_pool(spec.folder))
-    sim::refuse_resume(spec.folder, "some of its vehicles are on the pool; `kestrel pool fetch` brings them");
+  if (pooled::is_on_pool(spec.folder)) pooled::refuse_resume_while_on_pool(spec.folder);
   if (!any_run) sim::refuse_resume(spec.folder, "it holds no vehicle's run");
   for (const std::uint64_t item : items) {
     const Member member = spec.member(static_cast<int>(item));

@@ -77,4 +77,9 @@ std::vector<RecordedPart> recorded_parts(const std::filesystem::path& folder) {
   return parts;
 }
 
+RecordedPart last_recorded_part(const std::filesystem::path& folder) {
+  const PartChunks part = chunks_by_part(folder).back();
+  return part_of(part, read_journal(folder)[part.info.lineage.back()]);
+}
+
 }  // namespace kestrel::sim

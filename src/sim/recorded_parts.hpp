@@ -16,5 +16,7 @@ struct RecordedPart {
 
 // Throws vehicle::InputError if the folder is not a run's, or lacks the faults that were injected.
 std::vector<RecordedPart> recorded_parts(const std::filesystem::path& folder);
+// Of a run that this release has started or resumed.
+RecordedPart last_recorded_part(const std::filesystem::path& folder);
 
 }  // namespace kestrel::sim

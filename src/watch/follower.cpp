@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "record/history_filter.hpp"
 #include "vehicle/input_error.hpp"
 #include "watch/inspection.hpp"
 
@@ -27,17 +28,19 @@ void pass_on_stretch(record::Observer& observer, Nanos from, Nanos until) {
 }
 
 struct EndedStretches final : record::Observer {
-  EndedStretches(std::set<Nanos>& open_stretches, record::Observer& observer)
-      : open(open_stretches), next(observer) {}
+  EndedStretches(std::set<Nanos>& open_stretches, std::pair<Nanos, Nanos>& last_stretch,
+                 record::Observer& observer)
+      : open(open_stretches), last(last_stretch), next(observer) {}
 
   void on_scarce(Nanos from, Nanos until) override {
     open.insert(from);
     if (until == kNever) return;
     open.erase(from);
-    pass_on_stretch(next, from, until);
+    if (std::exchange(last, {from, until}) != std::pair(from, until)) pass_on_stretch(next, from, until);
   }
 
   std::set<Nanos>& open;
+  std::pair<Nanos, Nanos>& last;
   record::Observer& next;
 };
 
@@ -46,20 +49,37 @@ struct EndedStretches final : record::Observer {
 Follower::Follower(std::filesystem::path folder) : folder_(std::move(folder)) {
   const link::WallClock::time_point end = link::WallClock::now() + kPatienceAtStart;
   while ((has_bus(folder_) || link::WallClock::now() < end) &&
-         !record::has_begun(folder_ / record::kRecordFile))
+         !record::has_begun(folder_ / record::kRecordFile)) {
+    mirror_ = fleet::pooled::Mirror::of(folder_);
+    if (mirror_) break;
     std::this_thread::sleep_for(kPollPeriod);
-  reader_ = std::make_unique<record::Reader>(folder_);
+  }
+  reader_ = mirror_ ? mirror_->await_more() : std::make_unique<record::Reader>(folder_);
 }
 
 void Follower::read(record::Observer& observer, record::Selection selection) {
   selection.after = std::exchange(read_, reader_->extent());
-  reader_->replay(observer, selection);
+  if (moved_at_ == kLongAgo) {
+    reader_->replay(observer, selection);
+  } else {
+    selection.from = std::max(selection.from, moved_at_ + Nanos{1});
+    record::HistoryQuery unread;
+    unread.from = moved_at_;
+    record::HistoryFilter filter(reader_->info().vehicle, unread, observer);
+    reader_->replay(filter, selection);
+  }
   selection.history = false;
-  EndedStretches stretches(open_stretches_, observer);
+  EndedStretches stretches(open_stretches_, last_stretch_, observer);
   reader_->replay(stretches, selection);
 }
 
 bool Follower::await_more() {
+  if (mirror_ && !read_.finished) {
+    const record::Lineage lineage = reader_->info().lineage;
+    reader_ = mirror_->await_more();
+    if (reader_->info().lineage != lineage) moved_at_ = std::exchange(read_, {}).to;
+    return true;
+  }
   for (link::WallClock::time_point quiet_from = link::WallClock::now(); !read_.finished;) {
     std::this_thread::sleep_for(kPollPeriod);
     const bool quiet = link::WallClock::now() - quiet_from > kLongestQuiet;

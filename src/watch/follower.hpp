@@ -3,13 +3,14 @@
 
 #include <set>
 
+#include "fleet/pooled/mirror.hpp"
 #include "record/reader.hpp"
 
 namespace kestrel::watch {
 
 class Follower {
  public:
-  // Waits for a run that is just starting. Throws vehicle::InputError if there is none.
+  // Waits for a run that is just starting, here or on a pool. Throws vehicle::InputError if there is none.
   explicit Follower(std::filesystem::path folder);
 
   // Of the record as it was last seen. It changes with await_more().
@@ -24,9 +25,12 @@ class Follower {
 
  private:
   std::filesystem::path folder_;
+  std::unique_ptr<fleet::pooled::Mirror> mirror_;  // if it is on a pool
   std::unique_ptr<record::Reader> reader_;
   record::Extent read_;
+  Nanos moved_at_ = kLongAgo;       // the lines before it came from a record on another machine
   std::set<Nanos> open_stretches_;  // by their starts
+  std::pair<Nanos, Nanos> last_stretch_{kLongAgo, kLongAgo};  // that was passed on
 };
 
 }  // namespace kestrel::watch

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "fleet/injection.hpp"
+#include "fleet/pooled/resume.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
 #include "store/earlier_runs.hpp"
@@ -198,6 +199,37 @@ std::optional<pool::RemoteFolder> Control::folder_of(std::uint64_t item) {
   return !copies.empty() && copies[0].line.under_way() ? std::optional(copies[0].folder) : std::nullopt;
 }
 
+std::optional<Control::Settled> Control::settled_part(std::uint64_t item) {
+  const std::vector<Beacon> copies = copies_of(item);
+  const Logbook logbook = read_logbook(folder_, item);
+  const auto whole = [&](const Landing& landing) {
+    if (!landing.lost.empty())
+      throw InputError(fmt::format("{} is lost: {}", folder_name(item), landing.lost));
+    return Settled{landing.folder, kNever};
+  };
+  if (logbook.landing) return whole(*logbook.landing);
+  std::optional<Settled> furthest;
+  for (const Beacon& copy : copies) {
+    const Checkpoint& reached = copy.deed.checkpoint;
+    const bool missed_one = reached.injections < logbook.journal.size() &&
+                            logbook.journal[reached.injections].at_ns < reached.at_ns;
+    const Nanos to{reached.vehicle_ns};
+    if (copy.owner && copy.line.under_way() && !missed_one && (!furthest || to > furthest->to))
+      furthest = {copy.folder, to};
+  }
+  if (furthest) return furthest;
+  pool::Store store(client_->connection());
+  store.read_outcomes(charter_.job, {&item, 1}, [&](std::string_view text) {
+    const Json result = Json::parse(text).at("result");
+    if (result.is_null()) return;
+    if (const Landing landing = result; !landing.lost.empty() || landing.injections == logbook.journal.size())
+      furthest = whole(landing);
+  });
+  if (const auto posting = store.posting(charter_.job); !furthest && posting && !posting->stopped.empty())
+    throw InputError(fmt::format("job {} was {}", charter_.job, posting->stopped));
+  return furthest;
+}
+
 std::string Control::inspect(const pool::RemoteFolder& folder, const std::string& question) const {
   try {
     return pool::inspect(client_->connection(), folder, question);
@@ -227,6 +259,8 @@ fs::path Control::draft_of(std::uint64_t item) const {
 void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) const {
   const fs::path draft = draft_of(item);
   copy_run(from, draft);
+  if (charter_.resumed.contains(item))
+    restore_permissions(folder_ / charter_.earlier / folder_name(item), draft);
   store::set_aside(folder_ / folder_name(item), "run");
   store::claim_folder(folder_ / folder_name(item), "run");
   store::move_run(draft, folder_ / folder_name(item));
@@ -243,11 +277,11 @@ void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) con
 
 fs::path Control::fetch(std::uint64_t item) {
   const std::string name = folder_name(item);
-  std::string advice;
+  std::string advice = where_earlier_run_is(folder_, charter_, item);
   try {
     if (const OpenLogbook logbook(folder_, item); logbook.landing) {
       if (!logbook.landing->lost.empty())
-        throw InputError(fmt::format("{} is lost: {}", name, logbook.landing->lost));
+        throw InputError(fmt::format("{} is lost: {}{}", name, logbook.landing->lost, advice));
       if (is_home(item)) return folder_ / name;
       if (!logbook.landing->remake.empty()) advice = ". This makes it again: " + logbook.landing->remake;
       bring_home(item, logbook.landing->folder);
@@ -307,7 +341,8 @@ void Control::close_if_whole() const {
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
     if (!is_home(item)) return;
   }
-  fs::remove_all(papers_in(folder_));
+  delete_earlier_runs(folder_, charter_);
+  remove_papers(folder_);
 }
 
 }  // namespace kestrel::fleet::pooled

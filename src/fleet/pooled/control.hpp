@@ -27,6 +27,14 @@ class Control {
 
   // Where a vehicle is, unless it is at home or unheard.
   std::optional<pool::RemoteFolder> folder_of(std::uint64_t item);
+  // A folder of the vehicle, and the time before which no replay can give it another history.
+  struct Settled {
+    pool::RemoteFolder folder;
+    Nanos to{};
+  };
+  // Empty while it has no owner. It also throws pool::Unavailable.
+  std::optional<Settled> settled_part(std::uint64_t item);
+  [[nodiscard]] pool::Connection& connection() const { return client_->connection(); }
   // See pool::Inspect. Threads may call this at once.
   [[nodiscard]] std::string inspect(const pool::RemoteFolder& folder, const std::string& question) const;
 

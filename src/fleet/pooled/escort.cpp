@@ -34,12 +34,13 @@ void Escort::note(const record::Event& event) {
 bool Escort::visit(sim::Simulation& simulation) {
   constexpr auto kNewsPeriod = 100ms;
   // Nodes may report events late and in any order, which is no part of the history.
-  while (!event_digests_.empty() && event_digests_.begin()->first + 500ms <= simulation.elapsed())
+  while (!event_digests_.empty() && event_digests_.begin()->first + 500ms <= simulation.vehicle_time())
     digest_ += event_digests_.extract(event_digests_.begin()).mapped();
   // No other copy could reach a checkpoint that comes after a disturbance.
   const bool sound = !may_be_disturbed(simulation);
   if (sound) note_failure(simulation);
-  const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_, failure_};
+  const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_, failure_,
+                        simulation.vehicle_time().count()};
   if (sound) news_.reached = here;
   for (auto patience = 0ms;; patience = kNewsPeriod) {
     for (; const auto message = channel_.receive(patience); patience = 0ms)
@@ -111,7 +112,8 @@ void Escort::note_failure(const sim::Simulation& simulation) {
   const std::pair failed(progress_.broken.load(), progress_.program_failed.load());
   if (std::exchange(failed_, failed) == failed) return;
   failure_ = running_line(0, job_, progress_).verdict();
-  if (failed.second) failure_ += ": " + simulation.program_failures().at(0).text();
+  if (failed.second && simulation.program_failed())
+    failure_ += ": " + simulation.program_failures().at(0).text();
   next_news_ = {};
 }
 

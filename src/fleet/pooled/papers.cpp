@@ -36,6 +36,8 @@ bool is_on_pool(const fs::path& folder) {
   return fs::exists(charter_file(folder), unreadable);
 }
 
+bool is_unfinished(const fs::path& folder) { return is_on_pool(folder) && !exists(folder / "summary.json"); }
+
 Charter read_charter(const fs::path& folder) {
   if (!is_on_pool(folder))
     throw vehicle::InputError(folder.string() + ": nothing of that folder is on a pool");
@@ -47,6 +49,14 @@ void write_charter(const fs::path& folder, const Charter& charter) {
     throw vehicle::InputError(papers_in(folder).string() + " holds other files; move it away");
   write_paper(charter_file(folder), charter);
   vehicle::sync_to_disk(folder);
+}
+
+// In one step, since other commands may be reading them, or writing a Mirror among them.
+void remove_papers(const fs::path& folder) {
+  const fs::path spent = folder / (".pool-" + pool::unique_name());
+  std::error_code gone;
+  fs::rename(papers_in(folder), spent, gone);
+  fs::remove_all(spent, gone);
 }
 
 Deeds read_deeds(const fs::path& folder) {

@@ -9,6 +9,11 @@ namespace kestrel::fleet::pooled {
 
 inline std::filesystem::path papers_in(const std::filesystem::path& folder) { return folder / "pool"; }
 bool is_on_pool(const std::filesystem::path& folder);
+// And its command has yet to give a verdict.
+bool is_unfinished(const std::filesystem::path& folder);
+
+// By item, for the vehicles that a resume carries on: words that change if the run is changed.
+using Stamps = std::map<std::uint64_t, std::string>;
 
 struct Charter {
   std::string job;
@@ -16,12 +21,16 @@ struct Charter {
   std::string folder;  // as the first command named it
   std::uint64_t vehicles = 0;
   bool standby = false;
+  Stamps resumed{};
+  std::string earlier{};  // from the fleet's folder: where their runs are set aside
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, job, nonce, folder, vehicles, standby)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, job, nonce, folder, vehicles, standby, resumed, earlier)
 
 // Throws InputError.
 Charter read_charter(const std::filesystem::path& folder);
 void write_charter(const std::filesystem::path& folder, const Charter& charter);
+
+void remove_papers(const std::filesystem::path& folder);
 
 // Of the vehicles in flight, by item, for when the pool has forgotten how far they had come.
 using Deeds = std::map<std::uint64_t, Deed>;

@@ -141,7 +141,6 @@ def test_a_fleet_leaves_the_folder_that_one_machine_would(make_pool, root, six, 
     ):
         assert pool.kestrel(*command, KESTREL_POOL="").returncode == 0
     assert "--standby needs" in pool.kestrel(*fleet, "--pool", "--standby", "--out", "new").stderr
-    assert "takes no --resume" in pool.kestrel(*fleet, "--pool", "--resume", "--out", "pooled").stderr
 
 
 def test_a_fleet_is_reached_without_its_command_and_a_killed_node_is_replayed_away(make_pool, tmp_path):
@@ -433,3 +432,91 @@ def test_a_fleet_is_watched_from_the_machine_that_submitted_it(make_pool, binary
         fleet.command.wait(0)
         watch.await_roll(lambda roll: roll[0]["state"] == "finished" and not roll[0]["machine"])
         assert eventually(lambda: watch.stretch(0, 0, 500_000, 10_000).get("curves"), "its plots") == remote
+
+
+def test_a_resume_leaves_the_folder_that_one_machine_would(make_pool, six, tmp_path):
+    pool = make_pool()
+    machine = pool.servers[0].start(cores=2)
+    added = '\n[[stream]]\nname = "added"\nsender = "fc-a"\nclass = "telemetry"\nbytes = 2\nperiod_ms = 100\n'
+    (tmp_path / "changed.toml").write_text(six.read_text() + added)
+    first = "fleet", six, "--vehicles", 2, "--duration", 0.3
+    second = "fleet", "changed.toml", "--vehicles", 3, "--duration", 0.3, "--resume"
+    for out in "alone", "pooled":
+        assert pool.kestrel(*first, "--out", out).returncode == 0
+    notes = tmp_path / "pooled/vehicle-002/notes"
+    notes.symlink_to(tmp_path)
+    assert "is a symbolic link" in pool.kestrel(*second, "--pool", "--out", "pooled").stderr
+    notes.unlink(), notes.touch(0o600)
+    assert pool.kestrel(*second, "--out", "alone").returncode == 0
+    pool.submit(*second, "--out", "pooled").wait(0)
+    alone, pooled = tmp_path / "alone", tmp_path / "pooled"
+    assert without_wall_times(summary_of(pooled)) == without_wall_times(summary_of(alone))
+    assert sorted(os.listdir(pooled)) == sorted(os.listdir(alone)) and notes.stat().st_mode & 0o777 == 0o600
+    for vehicle in "vehicle-001", "vehicle-002", "vehicle-003":
+        assert pool.kestrel("diff", alone / vehicle, pooled / vehicle).returncode == 0
+        assert pool.kestrel("check", pooled / vehicle).returncode == 0
+    # A changed vehicle makes the replay command inexact, as a disturbance does.
+    assert "disturbed" not in machine.join.output()
+    assert pool.kestrel(*second, "--out", "pooled").returncode == 0
+
+
+def test_a_resume_outlives_its_machine_its_command_and_a_cancellation(make_pool, monkeypatch):
+    from_now = GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
+    monkeypatch.setitem(globals(), "GAUGE", from_now)
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    before = pool.kestrel("history", fleet.out / "vehicle-001").stdout
+    resume = *fleet.arguments, "--resume"
+    fleet.slow.touch()
+    fleet.command = pool.submit(*resume, name="second")
+    fleet.await_checkpoint(0.1)
+    fleet.inject(1, "crash", "node=b", "restart_after_ms=100")
+    assert pool.kestrel("pool", "cancel", re.search(r"job (\w+)", fleet.command.output())[1]).returncode == 0
+    fleet.command.wait(2)
+    for other in [], ["--pool", "--seed", 9]:
+        assert "earlier/001 has the fleet from before" in pool.kestrel(*resume, *other).stderr
+    machine.die(), machine.start(), pool.status()
+    assert pool.kestrel("history", fleet.out / "earlier/001/vehicle-001").stdout == before
+    fleet.slow.unlink()
+    pool.submit(*resume, name="third").wait(0)
+    after = pool.kestrel("history", fleet.out / "vehicle-001").stdout
+    assert after.startswith(before) and after.count('"power_cycle"') == after.count('"crash"') == 1
+    assert pool.kestrel("replay", fleet.out / "vehicle-001", "--out", "replay").returncode == 0
+    assert pool.kestrel("diff", "replay", fleet.out / "vehicle-001").returncode == 0
+    assert not (fleet.out / "earlier").exists()
+
+
+def test_a_vehicle_that_failed_before_its_resume_still_fails(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    (flaky := tmp_path / "flaky").touch()
+    fleet = Fleet(pool, "--vehicles", 1, payload=f"bytes(4 // (not os.path.exists({str(flaky)!r})))")
+    fleet.slow.unlink()
+    fleet.command.wait(1)
+    flaky.unlink()
+    pool.submit(*fleet.arguments, "--resume", name="second").wait(1)
+    summary = summary_of(fleet.out)
+    assert summary["finished"] == 1 and "ZeroDivisionError" in str(summary["program_failures"])
+
+
+def test_a_followed_history_has_each_line_once_although_its_vehicle_is_replayed(make_pool, binary):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, "--keep", 10)  # several volumes, of which none is dropped
+    run = fleet.out / "vehicle-001"
+    follow = pool.start([binary, "history", run, "--follow"], "follow")
+    follow.says('"deliver"')
+    fleet.inject(1, "crash", "node=b", "restart_after_ms=100")
+    (pids,) = machine.folder.glob("jobs/*/scratch/*/pids.json")
+    os.kill(json.loads(pids.read_text())["a"], signal.SIGKILL)
+    machine.join.says("disturbed")
+    fleet.command.kill(), machine.die()
+    pool.add_machine().start()
+    fleet.slow.unlink()
+    follow.wait(0)
+    pool.submit(*fleet.arguments, name="second").wait(0)
+    assert follow.output() == pool.kestrel("history", run).stdout and '"crash"' in follow.output()

@@ -1,0 +1,169 @@
+#include "fleet/pooled/resume.hpp"
+
+#include "fleet/earlier_fleet.hpp"
+#include "record/reader.hpp"
+#include "sim/admission.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/moving.hpp"
+#include "store/run_folder.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::fleet::pooled {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+// In place of a machine's name.
+std::string command_of(const std::string& job) { return "the command of job " + job; }
+
+// Empty if there is no run.
+std::string stamp_of(const fs::path& run) {
+  try {
+    const record::Reader reader(run);
+    return fmt::format("{} {} {}", reader.extent().volume, reader.extent().bytes,
+                       reader.info().lineage.empty() ? "" : reader.info().lineage.back());
+  } catch (const vehicle::InputError&) {
+    return "";
+  }
+}
+
+bool carries_on(const fs::path& run, const fs::path& earlier_run) {
+  const std::vector<record::Start> earlier = record::Reader(earlier_run).outline().starts;
+  const std::vector<record::Start> all = record::Reader(run).outline().starts;
+  return all.size() > earlier.size() && all[earlier.size() - 1].info == earlier.back().info;
+}
+
+std::set<fs::path> verdicts_in(const fs::path& folder) {
+  std::set<fs::path> files = shard::ledgers_in(folder);
+  for (const char* name : {"summary.json", "report.html"}) {
+    if (exists(symlink_status(folder / name))) files.insert(folder / name);
+  }
+  return files;
+}
+
+void refuse_link(const fs::path& folder, const fs::path& path) {
+  if (!is_symlink(path)) return;
+  sim::refuse_resume(
+      folder, fmt::format("{} is a symbolic link, which cannot travel; leave out --pool", path.string()));
+}
+
+}  // namespace
+
+std::map<std::uint64_t, fs::path> runs_to_resume(const fs::path& folder) {
+  std::map<std::uint64_t, fs::path> runs;
+  if (is_unfinished(folder)) {
+    const Charter charter = read_charter(folder);
+    for (const auto& [item, stamp] : charter.resumed) {
+      const fs::path in_place = folder / folder_name(item);
+      runs[item] = stamp_of(in_place) == stamp ? in_place : folder / charter.earlier / folder_name(item);
+    }
+    return runs;
+  }
+  for (const std::uint64_t item : items_in(folder)) runs[item] = folder / folder_name(item);
+  return runs;
+}
+
+void refuse_resume_while_on_pool(const fs::path& folder) {
+  std::string cause = "some of its vehicles are on the pool; `kestrel pool fetch` brings them";
+  if (const std::string earlier = read_charter(folder).earlier; !earlier.empty())
+    cause += fmt::format(", and {} has the fleet from before its last resume", (folder / earlier).string());
+  sim::refuse_resume(folder, cause);
+}
+
+Stamps stamps_of_runs(const fs::path& folder) {
+  Stamps stamps;
+  for (const auto& [item, run] : runs_to_resume(folder)) {
+    if (!store::holds_run(run)) continue;
+    refuse_link(folder, run);
+    for (const fs::path& path : fs::recursive_directory_iterator(run)) refuse_link(folder, path);
+    stamps[item] = stamp_of(run);
+  }
+  return stamps;
+}
+
+std::string set_verdicts_aside(const fs::path& folder, const Stamps& resumed) {
+  for (const std::uint64_t item : items_in(folder)) {
+    if (!resumed.contains(item)) store::set_aside(folder / folder_name(item), "run");
+  }
+  const fs::path shelf = store::make_shelf(folder, "shards");
+  for (const fs::path& file : verdicts_in(folder)) store::move_with_links(file, shelf / file.filename());
+  fmt::print(stderr, "kestrel: the runs so far are kept in {} until every vehicle is back\n", shelf.string());
+  return shelf.parent_path().filename() / shelf.filename();
+}
+
+void set_runs_aside(const fs::path& folder, const Charter& charter) {
+  if (charter.resumed.empty()) return;
+  const fs::path shelf = folder / charter.earlier;
+  for (const auto& [item, run] : runs_to_resume(folder)) {
+    const fs::path aside = shelf / folder_name(item);
+    if (run != aside) store::move_with_links(run, aside);
+    if (stamp_of(aside) == charter.resumed.at(item) || read_logbook(folder, item).landing) continue;
+    throw vehicle::InputError(fmt::format(
+        "{} has changed since the fleet was resumed from it; end the fleet with `kestrel pool cancel {}`",
+        aside.string(), charter.job));
+  }
+  for (const fs::path& changed : {shelf, shelf.parent_path(), folder}) vehicle::sync_to_disk(changed);
+}
+
+std::string where_earlier_run_is(const fs::path& folder, const Charter& charter, std::uint64_t item) {
+  if (!charter.resumed.contains(item)) return "";
+  return ". Its run from before the resume is in " + (folder / charter.earlier / folder_name(item)).string();
+}
+
+void restore_permissions(const fs::path& earlier_run, const fs::path& run) {
+  std::error_code gone;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(earlier_run, gone))
+    fs::permissions(run / entry.path().lexically_relative(earlier_run), entry.status().permissions(), gone);
+}
+
+void delete_earlier_runs(const fs::path& folder, const Charter& charter) {
+  const fs::path shelf = folder / charter.earlier;
+  const auto is_spare = [&](const auto& one) {
+    const std::string name = folder_name(one.first);
+    return stamp_of(shelf / name) == one.second && carries_on(folder / name, shelf / name);
+  };
+  if (charter.resumed.empty() || !std::ranges::all_of(charter.resumed, is_spare)) return;
+  for (const fs::path& file : verdicts_in(shelf)) fs::remove(file);
+  for (const auto& [item, stamp] : charter.resumed) fs::remove_all(shelf / folder_name(item));
+  store::drop_shelf(shelf, "shards");
+}
+
+std::jthread serve_earlier_runs(pool::Connection& connection, const fs::path& folder,
+                                const Charter& charter) {
+  if (charter.resumed.empty()) return {};
+  std::set<std::string> names;
+  for (const auto& [item, stamp] : charter.resumed) names.insert(folder_name(item));
+  pool::ShelfKeeper keeper(connection, command_of(charter.job), folder / charter.earlier, std::move(names));
+  return std::jthread([keeper = std::move(keeper)](const std::stop_token& stop) mutable {
+    while (!stop.stop_requested()) keeper.answer_one(100ms);
+  });
+}
+
+EarlierRun::EarlierRun(pool::Connection& connection, const pool::Workplace& place, std::uint64_t item,
+                       std::string stamp)
+    : folder(place.scratch / pool::unique_name()) {
+  const auto fetch = [this, &connection,
+                      from = pool::RemoteFolder{command_of(place.job), folder_name(item)}] {
+    for (const auto& [file, bytes] : pool::list_files(connection, from)) {
+      if (std::error_code absent; wanted_ && fs::file_size(folder / file, absent) != bytes)
+        pool::fetch_file(connection, from, file, folder);
+    }
+  };
+  unchanged_ = std::async(std::launch::async, [this, fetch, stamp = std::move(stamp)] {
+    while (wanted_ && !pool::attempt(fetch)) std::this_thread::sleep_for(200ms);
+    return stamp_of(folder) == stamp;
+  });
+}
+
+EarlierRun::~EarlierRun() {
+  wanted_ = false;
+  unchanged_.wait();
+  std::error_code left;  // until the job's end
+  fs::remove_all(folder, left);
+}
+
+bool EarlierRun::has_arrived() const { return unchanged_.wait_for(0s) == std::future_status::ready; }
+
+}  // namespace kestrel::fleet::pooled
