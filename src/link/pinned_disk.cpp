@@ -13,12 +13,10 @@ namespace fs = std::filesystem;
 
 Fd open_folder(const fs::path& folder) { return Fd(::open(folder.c_str(), O_PATH | O_CLOEXEC)); }
 
-// Not if nothing is there.
-bool is_another(const fs::path& folder, const Fd& known) {
-  struct stat named {};
+std::pair<dev_t, ino_t> identity_of(const Fd& folder) {
   struct stat open {};
-  if (::stat(folder.c_str(), &named) != 0) return false;
-  return ::fstat(known.get(), &open) != 0 || open.st_dev != named.st_dev || open.st_ino != named.st_ino;
+  ::fstat(folder.get(), &open);
+  return {open.st_dev, open.st_ino};
 }
 
 std::string first_line(const fs::path& file) {
@@ -36,25 +34,31 @@ bool is_used(disk::Medium& medium) try { return !medium.segments().empty(); } ca
 bool PinnedDisk::write(disk::SegmentId segment, std::size_t offset, std::span<const std::uint8_t> bytes) {
   if (!writable_ || !is_in_place()) return false;
   // The write would make the folder, which must be pinned while it is still empty.
-  if (std::error_code shown_by_write; fs::create_directories(folder_, shown_by_write) && !is_in_place())
+  if (std::error_code shown_by_write;
+      pin_->missing && fs::create_directories(folder_, shown_by_write) && !is_in_place())
     return false;
   return files_->write(segment, offset, bytes);
 }
 
 bool PinnedDisk::is_in_place() {
-  const fs::path mark = folder_ / disk::kMarkFile;
   std::error_code unmarked;
-  const fs::file_time_type marked_at = fs::last_write_time(mark, unmarked);
-  if (!pin_) pin_ = {open_folder(folder_), first_line(mark), marked_at};
+  const fs::file_time_type marked_at = fs::last_write_time(mark_, unmarked);
+  if (!pin_) {
+    pin_ = {open_folder(folder_), first_line(mark_), marked_at};
+    pin_->identity = identity_of(pin_->folder);
+  }
   if (pin_->broken) return false;
   // Files that were copied into the same folder show by their mark alone.
   if (!unmarked && marked_at != pin_->marked_at) {
-    const std::string line = first_line(mark);
+    const std::string line = first_line(mark_);
     if (!line.empty()) pin_->marked_at = marked_at;
     pin_->broken = !line.empty() && line != pin_->mark;
   }
-  if (is_another(folder_, pin_->folder)) {
+  struct stat named {};
+  pin_->missing = ::stat(folder_.c_str(), &named) != 0;
+  if (!pin_->missing && pin_->identity != std::pair(named.st_dev, named.st_ino)) {
     pin_->folder = open_folder(folder_);
+    pin_->identity = identity_of(pin_->folder);
     pin_->broken |= is_used(*files_);
   }
   if (pin_->broken) {
