@@ -182,7 +182,8 @@ class Supervisor {
   News& news_;
   Options options_;
   ExitClassifier exits_;
-  os::EventLoop loop_;  // of the nodes' and launchers' sockets. It runs only between turns.
+  // Of the nodes' and launchers' sockets. It runs only between turns.
+  os::EventLoop loop_{os::EventLoop::Backend::epoll};
   std::array<Seat, kMaxNodes> seats_;
   std::array<Launch, kMaxNodes> launches_;
   std::array<std::chrono::milliseconds, kMaxNodes> longest_start_{};

@@ -18,7 +18,9 @@ void EventLoop::Unwatch::operator()(Watcher* watcher) const {
   delete watcher;
 }
 
-EventLoop::EventLoop() : loop_(ev_loop_new(unsigned{EVBACKEND_POLL} | EVFLAG_NOENV)) {
+EventLoop::EventLoop(Backend backend)
+    : loop_(ev_loop_new(unsigned{EVFLAG_NOENV} |
+                        (backend == Backend::poll ? EVBACKEND_POLL : EVBACKEND_EPOLL))) {
   if (loop_ == nullptr) throw std::runtime_error("libev cannot make an event loop");
 }
 

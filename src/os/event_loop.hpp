@@ -12,7 +12,6 @@ namespace kestrel::os {
 
 inline constexpr std::chrono::milliseconds kForever{-1};
 
-// It keeps nothing in the kernel, so a forked process may use its copy or ignore it.
 class EventLoop {
   struct Watcher;
   struct Unwatch {
@@ -23,7 +22,12 @@ class EventLoop {
   // The descriptor is watched until this is destroyed, which any callback may do. The loop must outlive it.
   using Watch = std::unique_ptr<Watcher, Unwatch>;
 
-  EventLoop();
+  enum class Backend : std::uint8_t {
+    poll,   // keeps nothing in the kernel, so a forked process may use its copy
+    epoll,  // is quicker for many descriptors that are mostly idle
+  };
+
+  explicit EventLoop(Backend backend = Backend::poll);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
