@@ -11,7 +11,7 @@ using vehicle::number_text;
 using vehicle::Signal;
 using vehicle::SignalValue;
 
-py::object helper(const char* name) { return py::module_::import("kestrel.signals").attr(name); }
+py::object helper(const char* name) { return py::module_::import("kestrel._exact").attr(name); }
 
 // Large numbers go by their digits, since a double would round those of over 53 bits.
 py::object limit_to_python(SignalValue limit) {
@@ -57,7 +57,7 @@ SignalValue raw_from_python(const vehicle::Stream& stream, const Signal& signal,
 }  // namespace
 
 py::dict describe_signals(const vehicle::Stream& stream) {
-  const py::object type = helper("Signal");
+  const py::object type = py::module_::import("kestrel.signals").attr("Signal");
   py::dict signals;
   for (const Signal& signal : stream.signals) {
     py::dict labels;

@@ -1,8 +1,6 @@
-"""What the vehicle file says about a signal's values, and exact sums for those that a float cannot hold."""
+"""What the vehicle file says about a signal's values."""
 
-import operator
-from fractions import Fraction
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 
 class Signal(NamedTuple):
@@ -11,34 +9,3 @@ class Signal(NamedTuple):
     minimum: float  # as the file states them, and not enforced; both are 0 if it states none
     maximum: float
     labels: dict[float, str]  # by value, as Node.decode gives it
-
-
-class ExactFloat(float):
-    """The float nearest to `exact`. Submitting it sends `exact`."""
-
-    exact: Fraction
-
-
-def wide_value(raw: str, scale: str, offset: str) -> float:
-    step, zero = Fraction(scale), Fraction(offset)
-    exact = int(raw) * step + zero
-    if step.denominator == zero.denominator == 1:
-        return int(exact)
-    value = ExactFloat(exact)
-    value.exact = exact
-    return value
-
-
-def wide_raw(value: Any, scale: str, offset: str) -> str:
-    """The digits of the nearest step, or none if the value is not finite."""
-    if hasattr(value, "__index__"):
-        value = operator.index(value)
-    elif isinstance(value, ExactFloat):
-        value = value.exact
-    elif not hasattr(value, "as_integer_ratio"):
-        value = float(value)
-    try:
-        steps = (Fraction(*value.as_integer_ratio()) - Fraction(offset)) / Fraction(scale)
-    except (OverflowError, ValueError):
-        return ""
-    return str(int(steps + Fraction(1 if steps > 0 else -1, 2)))
