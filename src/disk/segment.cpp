@@ -59,6 +59,7 @@ void find_blocks(Medium& medium, SegmentIndex& index, std::vector<Extent>* block
         block ? block->size : next_block_start(rest);  // a damaged size cannot be trusted
     if (block) {
       index.add(block->stamp, block->run, block->closed, offset, block->size);
+      index.checksums += block->checksum;
       index.date = std::max(index.date, block->date);
       if (blocks != nullptr) append(*blocks, index.id, offset, rest.first(step));
     } else {
