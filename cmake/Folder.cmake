@@ -20,7 +20,7 @@ endfunction()
 # share (journal/build-time.md). So no two files of a folder may keep the same name to themselves.
 option(KESTREL_UNITY "Compile each folder as one unit" ON)
 function(kestrel_one_unit target)
-  if(KESTREL_UNITY AND NOT KESTREL_TRAINED)  # which replaces single files
+  if(KESTREL_UNITY)
     set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
   endif()
 endfunction()

@@ -23,7 +23,7 @@ of which there were five kinds, and 10 to 40 s for an edit to one file. `can` st
 `pip install` takes 465 s of processor time.
 
 **Training** replaces single files, so it builds them apart: 1,350 s of processor time with the Python package. On a busy machine it took
-13% off the median run in one process, and 4% with processes. It is off.
+13% off the median run in one process, and 4% with processes. It was off until [a cheaper form](speed-patches.md#a-second-round) replaced it.
 
 ## On a bare machine
 

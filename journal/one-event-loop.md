@@ -7,7 +7,7 @@ wait for its first turn, the bus's watch on its nodes, and a campaign's workers.
 | --- | --- |
 | Boost.Asio or libuv | By their manuals and sources, both make a watched descriptor non-blocking. A node waits for its turn in a blocking read, which saves a system call a turn. Not built. |
 | libev with `epoll` | The launcher forks nodes that close every descriptor, and the bus is forked with its acceptor. Each would have to repair the loop. Not built. |
-| **libev with `poll`** | Taken, as `os::EventLoop`. It keeps nothing in the kernel, and no set has more than a few hundred descriptors. |
+| **libev with `poll`** | Taken, as `os::EventLoop`. It keeps nothing in the kernel, and no set has more than a few hundred descriptors. The bus's watch on its nodes, which forks nothing, later went back to `epoll`. |
 | One loop for the whole bus process | A node's socket must be left alone in its turn, while the acceptor must still answer `status`. So each has its own loop. |
 
 Debian's `libev.a` is not position-independent, so `libkestrel` links the shared one.

@@ -66,6 +66,7 @@ class Build:
         self.run(self.compiler, f"-I{scratch}", *self.flags, "-w", "-Og", "-c", source, "-o", compiled)
         # Ninja wraps a link command as ": && COMMAND && :".
         linker, *arguments = shlex.split(self.run("ninja", "-t", "commands", "-s", program))[2:-2]
+        arguments = [word for word in arguments if not word.endswith("trained.o")]  # which has the sound core
         self.run(linker, compiled, *arguments, "-o", scratch / program)
         return scratch / program
 
