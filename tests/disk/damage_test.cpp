@@ -50,6 +50,19 @@ TEST(Scrub, FindsDamageInTheNewestSegment) {
   EXPECT_EQ(count_held(log), 60);
 }
 
+TEST(Scrub, NoticesASoundSegmentOfTheSameSizeInPlaceOfItsOwn) {
+  const auto medium = memory_medium();
+  const auto other_medium = memory_medium();
+  DiskLog log(medium);
+  DiskLog other(other_medium);
+  grow(log, 1000, 1100);
+  grow(other, 2000, 2100);
+  ASSERT_EQ(medium->size(0), other_medium->size(0));
+  ASSERT_TRUE(medium->write(0, 0, other_medium->read(0, 0, medium->size(0))));
+  log.scrub();
+  EXPECT_EQ(log.held_from(0).value().first, 2000);
+}
+
 TEST(Scrub, ChecksAShortLogAfterEverySync) {
   const auto medium = memory_medium();
   DiskLog log(medium);
