@@ -28,7 +28,7 @@ it is the median of nine pairs of runs that took turns on one core, with the wor
 With both, the frames, histories, disks and verdicts of 533 stored and random runs are identical to those without.
 A writer does not read ahead, because it must see damage as soon as it reads there.
 
-These were left out, and are in [experiments/speed](../experiments/speed/README.md). The gains are the study's.
+These were left out at first. Those that [the second round](#a-second-round) did not take are in [experiments/speed](../experiments/speed/README.md). The gains are the study's.
 
 | patch | gain | why it was left out |
 | --- | --- | --- |
@@ -57,3 +57,34 @@ number of real syncs, and so which seeds fail. Since a disk is listed as failing
 
 `QuietSync.ReachesThePlatterOrFailsAtOnce` required the old behaviour. Three tests replace it. They require that nothing counts before it is on the platter, that one real sync
 covers the quiet ones and none counts if it fails, and that a failure which is found late is reported and written again.
+
+## A second round
+
+With processes, the kernel had 48% of the samples. In one process, listeners had half of the instructions, about 650 for each data frame, and no line of theirs had over 1%.
+So this round took only what stood out of that. Gains in processor time are from builds that ran together on one core of a busy machine, with the folder in memory, in six pairs.
+
+| change | gain by itself |
+| --- | --- |
+| Two `stat` calls before a write, not four | 1.015 (1.01 to 1.02) in one process. |
+| A scrub adds up a segment's checksums, and parses it only if the sum has changed. Unlike the first patch, that notices a sound segment of the same size. | 1.025 in one process, and 4.7% of its instructions. |
+| The release preset trains `can`, the core, `wire` and `node`, one folder to a unit, and optimises them as one object. | 1.09 (1.05 to 1.09) in one process, and 5.3% of its instructions. It costs the build 120 s of processor time, where the old form cost 1,000. |
+| The bus watches its nodes' sockets with `epoll`. | Not timed. One function of `poll` had 0.4% of the samples with processes. |
+| Python imports `fractions` only for a wide signal. | 12 of the 31 ms that `import kestrel` took, in one reading. |
+| Python is not called for a message if it has no `on_deliver`, or `listens_to` leaves the stream out. | Three runs each, which differed by a quarter. Without `on_deliver`, the whole round gained 1.14 to 1.29, against a median of 1.06 with one. Naming 10 of 108 streams gained 0.91 to 1.12, which is within that noise. |
+
+Training eight folders without optimising them as one gained only 1.03, and took longer. That is `trained-apart.patch`. So the gain is mostly from inlining between the host and the core, as far as we can tell.
+
+These are all the runs of a comparison on a 32-core machine, in wall seconds. Its host kept it waiting for a core during the first run of each, and the second of 0.5.0.
+
+| | 0.5.0 | after this round | ratio of medians | aim |
+| --- | --- | --- | --- | --- |
+| A process for each node, one core | 4.11, 2.93, 2.96 | 3.26, 2.25, 2.43 | 1.22 | 1.6 |
+| One process | 2.94, 2.13, 2.07 | 1.49, 1.13, 1.27 | 1.67 | 2.3 |
+| 20 vehicles, 4 cores | 22.3, 20.0, 15.2 | 18.6, 11.8, 13.2 | 1.52, but 1.15 in the undisturbed pair | 1.7 |
+| 100 vehicles, 32 cores | 53.8, 45.0, 40.9 | 31.6, 17.4, 16.9 | 2.6 | 4.3 |
+| C++ programs | 4.2, 3.7, 4.3 | 4.9, 3.3, 3.1 | 1.30 | 1.6 |
+| Python programs | 10.3, 8.0, 8.7 | 9.3, 7.1, 8.1 | 1.07 | 1.5 |
+| A campaign of 200, 4 cores | 8.1, 5.8, 6.3 | 7.5, 6.1, 6.5 | 0.97 | 1.2 |
+
+Every aim is missed. Before this round the first three ratios were 1.18, 1.69 and 1.20, so this comparison cannot tell the round's gain from its noise.
+CAN FD and checkpoints had meanwhile added 3% to the instructions. Standing loads, reacting to named streams, a fork server and a fleet's syncs were not tried.
