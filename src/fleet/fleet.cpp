@@ -20,6 +20,15 @@
 namespace kestrel::fleet {
 namespace {
 
+// Zeros, which the processes that this one forks will share.
+template <class Item>
+std::span<Item> shared_array(std::size_t count) {
+  void* memory = ::mmap(nullptr, std::max<std::size_t>(count, 1) * sizeof(Item), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) link::checked(-1, "mmap");
+  return {static_cast<Item*>(memory), count};
+}
+
 class Fleet {
  public:
   explicit Fleet(const Spec& spec) : spec_(spec), items_(spec.vehicles) {
@@ -53,12 +62,15 @@ class Fleet {
     const std::vector<int> cores = sim::allowed_cores();
     if (spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size())
       scheduler_.emplace(cores, spec.paced);
+    shared_cores_ = shared_array<sim::SharedCore>(cores.size());
+    for (std::size_t i = 0; i < cores.size(); ++i) shared_cores_[i].number = cores[i];
   }
   Fleet(const Fleet&) = delete;
   Fleet& operator=(const Fleet&) = delete;
   ~Fleet() {
     sim::catch_interrupts();
     ::munmap(progress_.data(), progress_.size_bytes());
+    ::munmap(shared_cores_.data(), shared_cores_.size_bytes());
   }
 
   int run() {
@@ -105,7 +117,7 @@ class Fleet {
       if (scheduler_) {
         sim::keep_to_core(core);
         member.options.pin = false;
-        member.options.scheduled = true;
+        member.options.shared_cores = shared_cores_;
       }
       return sim::run(member.job, member.options);
     });
@@ -225,6 +237,7 @@ class Fleet {
   os::FileLock lock_;
   std::optional<link::Acceptor> desk_;
   std::optional<Scheduler> scheduler_;
+  std::span<sim::SharedCore> shared_cores_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
   bool lag_told_ = false;
@@ -237,12 +250,7 @@ class Fleet {
 
 }  // namespace
 
-std::span<sim::Progress> shared_progress(std::size_t count) {
-  void* memory = ::mmap(nullptr, std::max<std::size_t>(count, 1) * sizeof(sim::Progress),
-                        PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) link::checked(-1, "mmap");
-  return {static_cast<sim::Progress*>(memory), count};
-}
+std::span<sim::Progress> shared_progress(std::size_t count) { return shared_array<sim::Progress>(count); }
 
 std::string folder_name(std::uint64_t item) { return fmt::format("vehicle-{:03}", item + 1); }
 

@@ -7,7 +7,7 @@
 namespace kestrel::fleet {
 namespace {
 
-constexpr std::chrono::milliseconds kTurn{80};
+constexpr std::chrono::milliseconds kTurn{160};
 constexpr std::uint64_t kTicksToJudge = 15;  // of each core, and a tick is 10 ms
 
 }  // namespace
@@ -62,10 +62,10 @@ void Scheduler::adapt_to_idleness() {
   const std::uint64_t idle = now.idle - std::min(now.idle, ticks_.idle);
   ticks_ = now;
   const bool lagging = std::ranges::any_of(
-      vehicles_, [](const Vehicle& vehicle) { return Nanos{vehicle.progress->lag_ns} > 2 * kTurn; });
-  if (idle * 5 > all && !(lagging && extra_ >= cores_.size())) {
+      vehicles_, [](const Vehicle& vehicle) { return Nanos{vehicle.progress->lag_ns} > sim::kFarBehind; });
+  if (idle * 25 > all && !(lagging && extra_ >= cores_.size())) {
     extra_ = std::min(extra_ + std::max<std::size_t>(idle * cores_.size() / all, 1), vehicles_.size());
-  } else if (paced_ ? lagging : idle * 20 < all) {
+  } else if (paced_ ? lagging : idle * 100 < all) {
     extra_ /= 2;
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/futex.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -40,6 +41,10 @@ void keep_to_core(int core) {
 }
 
 void move_to_core(pid_t pid, int core) {
+  // The folder has two links, and one for each thread. That is much quicker to learn than its contents.
+  struct stat threads {};
+  if (::stat(fmt::format("/proc/{}/task", pid).c_str(), &threads) == 0 && threads.st_nlink == 3)
+    return pin(pid, core);
   for (const pid_t thread : link::threads_of(pid)) pin(thread, core);
 }
 

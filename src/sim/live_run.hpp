@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "sim/affinity.hpp"
+#include "sim/core_leases.hpp"
 #include "sim/gauges.hpp"
 #include "sim/health.hpp"
 #include "sim/simulation.hpp"
@@ -20,6 +21,9 @@ enum class Nodes : std::uint8_t {
   in_process,
   by_hand,  // whoever attaches
 };
+
+// A paced vehicle with this much lag is no longer keeping up.
+inline constexpr Nanos kFarBehind = std::chrono::milliseconds(300);
 
 // In memory that a bus process shares with its fleet.
 struct Progress {
@@ -61,7 +65,8 @@ struct RunOptions {
   std::chrono::milliseconds stall_limit{30'000};
   NodeSet debugged = 0;    // these may hold up the bus for as long as they like
   Nanos stop_at = kNever;  // the vehicle time at which to hold it
-  bool scheduled = false;  // run only when and where `progress` grants
+  // If there are any, it runs only when and where `progress` grants.
+  std::span<SharedCore> shared_cores{};
   // A shell command that runs that job from its files, if it has any.
   std::function<std::string(const Job&)> command_for;
   record::Provenance provenance;

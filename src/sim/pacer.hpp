@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <thread>
 
 #include "can/units.hpp"
 #include "link/channel.hpp"
@@ -43,16 +42,15 @@ class Lags {
 
 class Pacer {
  public:
-  // Returns once the wall clock has run as long as `elapsed`, counting from the first call. Returns how far
-  // it had run past that, of which no more than `most_made_up` will be made up.
-  Nanos keep_to(Nanos elapsed, Nanos most_made_up) {
+  // How far the wall clock has run past `elapsed`, counting from the first call. No more of that than
+  // `most_made_up` will be made up. If it is negative, the run must wait.
+  Nanos lag_behind(Nanos elapsed, Nanos most_made_up) {
     const link::WallClock::time_point now = link::WallClock::now();
     if (!origin_) origin_ = now - elapsed;
     const Nanos lag = now - *origin_ - elapsed;
     lags_.add(lag);
     if (lag > most_made_up) *origin_ += lag - most_made_up;
-    if (lag < Nanos{0}) std::this_thread::sleep_for(-lag);
-    return std::max(lag, Nanos{0});
+    return lag;
   }
 
   // The time lost so far is not to be made up.
