@@ -1,5 +1,6 @@
 """Write a node's software in Python, and drive simulated vehicles from scripts and tests."""
 
+import os
 from importlib import import_module
 from typing import TYPE_CHECKING
 
@@ -43,3 +44,7 @@ def __getattr__(name: str) -> object:
 
 def __dir__() -> list[str]:
     return sorted({*globals(), *__all__})
+
+
+if _launcher := os.environ.pop("KESTREL_FORK_FOR", None):
+    import_module("kestrel._fork_server").offer(int(_launcher))

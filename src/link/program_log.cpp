@@ -17,6 +17,8 @@ constexpr std::size_t kMostUnlogged = 1 << 20;
 // What the program has started may still be writing.
 constexpr int kMostLastReads = 32;
 
+std::string path_to(const Fd& file) { return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get()); }
+
 }  // namespace
 
 std::filesystem::path log_file(const std::filesystem::path& folder, std::string node) {
@@ -26,7 +28,7 @@ std::filesystem::path log_file(const std::filesystem::path& folder, std::string 
 
 ProgramLog::ProgramLog(const std::filesystem::path& file)
     : page_(checked(::memfd_create("kestrel-stamp", MFD_CLOEXEC), "memfd_create")),
-      page_path_(fmt::format("/proc/{}/fd/{}", ::getpid(), page_.get())) {
+      page_path_(path_to(page_)) {
   checked(::ftruncate(page_.get(), sizeof(Stamp)), "ftruncate");
   stamp_ = map_stamp(page_);
   for (std::size_t i = 0; i < outputs_.size(); ++i) {
@@ -50,6 +52,10 @@ void ProgramLog::connect() const {
   ::dup2(outputs_[1].inlet.get(), STDERR_FILENO);
   ::setenv(kStampVariable, page_path_.c_str(), 1);
   ::setenv("PYTHONUNBUFFERED", "1", 1);
+}
+
+std::array<std::string, 3> ProgramLog::paths() const {
+  return {page_path_, path_to(outputs_[0].inlet), path_to(outputs_[1].inlet)};
 }
 
 void ProgramLog::follow(os::EventLoop& loop) {

@@ -23,6 +23,8 @@ class ProgramLog {
 
   // In the child, before it becomes the program.
   void connect() const;
+  // In its place, until follow(): where another process can open the stamp, the output and the errors.
+  [[nodiscard]] std::array<std::string, 3> paths() const;
   // In the launcher, once the child has its copies. From then on the loop takes the output as it comes.
   void follow(os::EventLoop& loop);
   // Takes what is left without waiting, and ends any unfinished line.

@@ -14,8 +14,7 @@ namespace kestrel::os {
 namespace {
 
 [[noreturn]] void run_child(const std::string& name, const std::function<int()>& body, pid_t parent) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) std::raise(SIGKILL);
+  die_with_parent(parent);
   ::prctl(PR_SET_NAME, name.c_str());
   int status = 2;
   try {
@@ -27,7 +26,16 @@ namespace {
   ::_exit(status);
 }
 
+Fd end_of(pid_t pid) {
+  return Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)), "pidfd_open"));
+}
+
 }  // namespace
+
+void die_with_parent(pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) std::raise(SIGKILL);
+}
 
 // It delegates so that the destructor ends the child if this throws.
 Child::Child(const std::string& name, const std::function<int()>& body, Group group) : Child() {
@@ -37,7 +45,17 @@ Child::Child(const std::string& name, const std::function<int()>& body, Group gr
   group_ = group;
   if (group == Group::own) ::setpgid(pid_, pid_);  // in both processes, since either may run first
   if (pid_ == 0) run_child(name, body, parent);
-  ended_ = Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
+  ended_ = end_of(pid_);
+}
+
+std::optional<Child> Child::adopt(pid_t pid) {
+  siginfo_t state{};
+  if (::waitid(P_PID, pid, &state, WEXITED | WNOHANG | WNOWAIT) != 0) return std::nullopt;
+  Child child;
+  child.pid_ = pid;
+  child.group_ = Group::own;
+  child.ended_ = end_of(pid);
+  return child;
 }
 
 Child& Child::operator=(Child&& other) noexcept {

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "os/fd.hpp"
 
 namespace kestrel::os {
+
+// Kills this process if `parent` is not its parent, or once that ends.
+void die_with_parent(pid_t parent);
 
 class Child {
  public:
@@ -18,6 +22,8 @@ class Child {
   Child() = default;
   // It exits with what `body` returns, or with 2 and a message if that throws.
   Child(const std::string& name, const std::function<int()>& body, Group group = Group::parents);
+  // One that has called die_with_parent() and made a group of its own. Empty if it is no child.
+  static std::optional<Child> adopt(pid_t pid);
   Child(Child&& other) noexcept { *this = std::move(other); }
   Child& operator=(Child&& other) noexcept;
   ~Child();

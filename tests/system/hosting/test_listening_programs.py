@@ -54,3 +54,10 @@ def test_a_callback_may_give_it_an_on_deliver(play):
 def test_a_wrong_list_is_named(play, tmp_path, names, cause):
     play(f"listens_to = {names}", status=1)
     assert cause in summary_of(tmp_path / "run")["program_failures"][0]["error"]
+
+
+def test_a_message_that_it_keeps_does_not_change(play):
+    keeps = "kept = []\ndef on_deliver(self, message): self.kept += [message] * (message.position % 2)"
+    told, history = play(SENDS.format("[print(one.position) for one in self.kept]") + keeps)
+    until = [line["ev"] for line in history].index("submit")
+    assert told == positions(history[:until], lambda line: line["pos"] % 2) and len(told) > 2
