@@ -78,6 +78,7 @@ class StatusCommand final : public Command {
       return kExitOk;
     }
     const std::string text = link::ask(address_, {.role = link::Role::status, .token = bus_token()});
+    if (fleet::is_fleet(address_)) return run();  // it has only just begun, and that was its own answer
     if (json_) {
       fmt::print("{}\n", text);
     } else {
