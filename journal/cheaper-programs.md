@@ -25,6 +25,7 @@ So the kernel and the first misses are three quarters of the difference. Of the 
 | Nodes of one Python script are forked from two of them. | A start takes 1.7 s in place of 3.6, on one core. |
 | A program learns that it has printed nothing from one `epoll` call, in place of two `ioctl` calls. Its lines are published without a locked instruction. | Together 1.04 (1.03 to 1.04) with C++ programs. |
 | Those two, a short form for a piece with one delivery, and a Python message that is filled in again if the program has not kept it. | 1.04 (1.01 to 1.05) with Python programs. They were not measured apart. |
+| Before a batch of deliveries, Python prefetches the names of their streams. Counting a reference to one had missed the caches each time. | 1.05 (1.05 to 1.05) with Python programs. |
 
 The short pieces stay separate deliveries, so no line of a history moves, unlike in `join-entries.patch`.
 
@@ -46,6 +47,8 @@ The launcher first waited 1 s for a server, which a busy core often missed. It n
 | The program's code in huge pages | 1.02 (0.99 to 1.06), for 8 MB a vehicle. |
 | Each node's heap in a huge page | 0.89. Making the pages takes 0.5 s, although a bare turn that touches 40 pages gains 1.2 µs. |
 | A fixed address and a static C++ library | 1.01 (0.98 to 1.03). |
+| Training five more folders, as one object | 1.005 with processes, and 1.036 in one, for nine more minutes of the compiler's time. |
+| Prefetching every line of the plan's tables | 1.01 with programs, and 1.00 without. |
 
 The first two are `experiments/speed/huge_pages.cpp`.
 
