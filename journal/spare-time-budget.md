@@ -60,10 +60,24 @@ These plans of `swaps.py`, from seed 4711000, were fresh too.
 The three full plans are seeds 4711284, beside a flapping computer, and 4711855 and 4711880, beside a power cycle. They have not been traced.
 Of 3,000 campaign seeds from 47110000, 31 fail against 33. That build lacked two last small changes to the budget.
 
-## What is left
+## A second step: newcomers, snapshots and hellos
 
-- Joiners have no part in the budget. In one fresh plan, a computer that rebooted every 10 ms took half of the spare time in snapshots. Rinses and hellos take a third of the bus when the group restarts every 45 ms.
-  Making them wait would trade Recovery's 200 ms for data, and has not been tried.
-- A computer that restarts more often than its disk can sync keeps nothing, whatever the protocol does. The promise still counts it as refilled.
-- `test_every_disk_is_replaced…[at the last moment, as the first computer flaps]` is past the limit of f lost disks, and now loses 233 messages. It had kept them with its own seed, but lost 174 to 436 with each of the next six.
-- On the station with only urgent and prompt messages, data is now released 22 ms sooner after a scarce stretch. Its backlog then fills the bus for the run's last 400 ms, where before it cleared in 50.
+The 35 inputs that still lost data, or once had, were run with three seeds each. Each change is shown by itself. The inputs were chosen for failing, so any change of timing gains a few.
+
+| change | runs that lose data inside the limits, of 105 | messages lost in all 105 |
+| --- | --- | --- |
+| None | 56 | 18,665 |
+| A computer that has been heard since the call is not absent, although its list is late | 44 | 15,227 |
+| That, and a computer that lacks lists does not replace another's page | 42 | 14,110 |
+| Without a group, a round is not begun again at a higher rank | 52 | 15,268 |
+| One snapshot in 60 ms | 51 | 17,885 |
+| Hellos half as often | 52 | 17,683 |
+| Dropped: mends wait whenever entries are scarce | 55 | 19,252 |
+| All but the last | 36 | 10,197 |
+
+The rations had been expected to matter most. The largest gain came from the first change, since a computer that took another for absent had asked again for what that one already held.
+
+This step does gain on fresh plans. Of 700 with repeating faults, 2 lose accepted messages inside the limits against 7, and one more leaves a hole before an accepted message.
+Of 168 that swap each disk as early as the earlier build's run allowed, 9 lose data against 12, and 5 of the 9 are inside the limits. Of 3,000 campaign seeds from 47220000, 48 fail before and after, with 2 new and 2 cured.
+
+The ration of one snapshot in 60 ms then made two rejoins late on Kestrel-9, so this step was never released by itself. It became part of [the stream of pages](streaming-refill.md).

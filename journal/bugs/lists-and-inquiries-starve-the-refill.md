@@ -23,7 +23,8 @@ The answers take 1,600 to 4,600 frames a second, and a frame could carry an entr
 **Fix.** Answers have [a budget](../spare-time-budget.md), holders ask for pages while it is overdrawn, and holes are closed without a group, so that lists stay short.
 The first, second and fourth inputs now keep their data, with each of four seeds.
 
-**Still open.** A computer that restarts has forgotten the debt, and lists its disk once. Hellos, rinses and snapshots have no budget at all. With a restart every 4 to 45 ms, those can still take most of the spare time.
-`lists-starve-the-refill-of-six` restarts a computer every 17.5 ms, and loses 60 messages. The checker now puts that run past the limit of f lost disks, but three other seeds lose data inside it.
+Since pages became [a stream](../streaming-refill.md), the third does too.
+
+**Still open.** A computer that restarts every few milliseconds can hardly be refilled at all. That entry gives the arithmetic.
 
 **Tests.** The four in the table, `restarts-starve-the-refill`, and `Watching.AnswersGetAnEighthOfARefillsTime`.

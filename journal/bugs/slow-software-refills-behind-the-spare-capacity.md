@@ -11,7 +11,7 @@ In the test, 23 accepted messages need 3 ms of the spare capacity. The next disk
 In general it could not. Three mailboxes that are reloaded every 2 ms on average carry 1,500 frames a second from each holder, and the spare capacity is about 7,000.
 The checker follows the promise, which lowers the spare capacity for slow software only with `adapter = "stock"`.
 
-**Fix.** A computer's rinse filled its mailboxes for 35 to 55 ms after each restart. If its software is slow, a scarce page now goes first, for up to 80 ms. Of 59 seeds of the test's input, 2 lose data, against 10.
+**Fix.** A computer's rinse filled its mailboxes for 35 to 55 ms after each restart. If its software is slow, a scarce page now goes first, for up to 80 ms. Of 59 seeds of the test's input, 2 then lost data, against 10. With [the stream of pages](../streaming-refill.md), none of 60 does.
 
 **Still open.** Only a spare capacity that depends on `reaction_us` could close the gap. Wait for `to_refill` to be 0 before you replace the next disk.
 

@@ -51,6 +51,8 @@ class Refill {
     return full_disks_ & holders.real & ~holders.synced;
   }
   [[nodiscard]] Nanos time_of_an_entry() const;
+  // Those disks that the ideal refill has made whole count as lost no longer.
+  void count_refilled();
   // Draws the conclusions from copies_, and notes how things stand from now on.
   void assess();
 

@@ -212,6 +212,13 @@ TEST_F(Refilling, ADiskIsLostUntilTheSpareCapacityCouldHaveRefilledIt) {
   EXPECT_TRUE(judge().passed_limit);
 }
 
+TEST_F(Refilling, TheNextDiskMayGoAtOnce) {
+  swap(kFcA);
+  wait(69500us);  // with the allowance for a rejoin
+  swap(kFcB);
+  EXPECT_FALSE(judge().passed_limit);
+}
+
 TEST(Copies, AgreeWithAPlainTableAndKeepNoNeedlessBreaks) {
   Copies copies;
   std::array<NodeSet, 64> table{};

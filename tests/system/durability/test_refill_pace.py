@@ -82,10 +82,7 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
     "durability/hole",
     "durability/lost",
 )
-MARKS = {one: PAST_THE_LIMIT for one in PLANS if "last moment, as " in one}
-MARKS["at the last moment, as the first computer flaps"] = pytest.mark.known_failure(
-    "past the limit, the computer that flaps rejoins late", "recovery/rejoin-time"
-)
+MARKS = {one: PAST_THE_LIMIT for one in PLANS if "last moment, as a " in one}
 
 
 @pytest.mark.parametrize("plan", [pytest.param(one, marks=MARKS.get(one, ())) for one in PLANS])
@@ -159,8 +156,7 @@ def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, nam
 
 @pytest.mark.parametrize(
     "name",
-    ["no-patient-data", "power-cycle"]
-    + [pytest.param(name, marks=PAST_THE_LIMIT) for name in ("short-log", "new-disk-flaps")],
+    ["no-patient-data", "power-cycle", "new-disk-flaps", pytest.param("short-log", marks=PAST_THE_LIMIT)],
 )
 def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
     with known_breach():

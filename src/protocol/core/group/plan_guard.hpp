@@ -50,6 +50,8 @@ class Kin {
         majority_at_ = std::max(majority_at_, one);
     }
   }
+  // A computer that has a vote has shown it.
+  void on_group(Nanos at) { majority_at_ = at; }
   [[nodiscard]] Nanos majority_at() const { return majority_at_; }
 
  private:

@@ -1,0 +1,59 @@
+#include "protocol/core/log/scribe.hpp"
+
+namespace kestrel::protocol::core {
+
+void Scribe::hold_from(Position position) {
+  held_from_ = withheld_from_ = position;
+  mender_.begin();
+}
+
+void Scribe::on_entries(Position first, std::span<const Entry> entries) {
+  if (withholds()) return;
+  const auto is_out = [&](const Entry& entry) {
+    return !membership_.is_member() || (entry.is_view() && !contains(entry.members(), context_.self));
+  };
+  const std::span delivered(entries.begin(),
+                            membership_.leaves() ? entries.end() : std::ranges::find_if(entries, is_out));
+  context_.ports.store->write(first, delivered);
+  if (delivered.size() < entries.size()) withheld_from_ = first + delivered.size();
+}
+
+void Scribe::write_withheld(bool overdue, bool needed) {
+  if (!overdue && !chain_.forgetful() && mender_.has_hole_below(held_from_)) return;
+  const bool member = membership_.is_member();
+  if (withheld_from_ < chain_.oldest()) {
+    if (!member) return hold_from(chain_.position(chain_.length()));
+    // The others may be waiting too, so what it has delivered since would otherwise reach no disk.
+    hold_from(std::max(admitted_at_, chain_.oldest()));
+  }
+  const Position stored = frontier_.stored();
+  for (; withheld_from_ < chain_.given(); ++withheld_from_) {
+    const std::span<const Entry> entry = chain_.given_from(withheld_from_).first(1);
+    const bool delivered = withheld_from_ < stored || (member && withheld_from_ >= admitted_at_);
+    if (!delivered && !membership_.leaves() && !entry[0].is_view()) return;
+    context_.ports.store->write(withheld_from_, entry);
+    if (needed) journal_.hurry();
+  }
+  if (!(member || membership_.leaves()) || withheld_from_ != chain_.given()) return;
+  withheld_from_ = kNoPosition;
+  journal_.hurry();
+}
+
+void Scribe::on_page(Seat seat, Page page, Refiller& refiller) {
+  const bool refills = page.query == Query::refill;
+  const bool mends = mender_.busy();
+  // Without a log it knows of no frontier.
+  const bool trusted = membership_.has_log() && chain_.trusted();
+  const bool keeps =
+      (refills && !trusted && refiller.covers(page.from)) || !mender_.has_hole_below(page.from);
+  journal_.keep_commission();
+  mender_.write(page, keeps);
+  // A power cut would take the page with it, and no quiet sync looks so far back.
+  if (refills && refiller.may_lack()) journal_.flush();
+  refiller.on_page(seat, page, keeps);
+  if (!mender_.on_page(seat, page)) return;
+  journal_.hurry();
+  if (mends) journal_.rush();
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,59 @@
+// Decides which entries go on a computer's disk, and when: those of its own log, and those that pages bring.
+//
+// A message must reach an application before it reaches a disk, or it could be accepted although every member
+// has given the log up. So what this computer has not delivered is *withheld* until another disk has had it.
+// A leaver cannot wait, since it delivers nothing more and its disk may be needed for good.
+//
+// Entries beyond a hole wait too. They would outlive it, if those who hold what is missing crashed before
+// their next sync.
+#pragma once
+
+#include "protocol/core/group/membership.hpp"
+#include "protocol/core/log/journal.hpp"
+#include "protocol/core/log/mender.hpp"
+#include "protocol/core/log/refiller.hpp"
+#include "protocol/core/order/chain.hpp"
+
+namespace kestrel::protocol::core {
+
+class Scribe {
+ public:
+  Scribe(Context& context, const Chain& chain, const Membership& membership, const Frontier& frontier,
+         Journal& journal, Mender& mender)
+      : context_(context),
+        chain_(chain),
+        membership_(membership),
+        frontier_(frontier),
+        journal_(journal),
+        mender_(mender) {}
+
+  // It will write no earlier entry of this log, but fetch those from the other disks.
+  void hold_from(Position position);
+  void on_admission(Position view) { admitted_at_ = view; }
+  // They are about to be delivered.
+  void on_entries(Position first, std::span<const Entry> entries);
+  // Only with a trusted log. `overdue`: it has waited long enough for a hole to be filled. `needed`: the
+  // other disks may be too few.
+  void write_withheld(bool overdue, bool needed);
+  // One that is for the disks, whoever asked for it.
+  void on_page(Seat seat, Page page, Refiller& refiller);
+
+  [[nodiscard]] bool withholds() const { return withheld_from_ != kNoPosition; }
+  // Of this log's entries that it has written.
+  [[nodiscard]] Position end() const { return withholds() ? withheld_from_ : chain_.given(); }
+  // All that came before it began to write is on f+1 disks.
+  [[nodiscard]] bool follows_on() const { return frontier_.safe() >= held_from_; }
+
+ private:
+  Context& context_;
+  const Chain& chain_;
+  const Membership& membership_;
+  const Frontier& frontier_;
+  Journal& journal_;
+  Mender& mender_;
+  Position held_from_ = 0;                // where this log began, or was carried while it was no member
+  Position withheld_from_ = kNoPosition;  // this log's entries from there on are not on its disk
+  Position admitted_at_ = 0;
+};
+
+}  // namespace kestrel::protocol::core
