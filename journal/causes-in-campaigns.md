@@ -14,7 +14,7 @@
 ## Tried: a round for a message that is nearly due
 
 A computer vouched at once for a message that the next beat would confirm too late. That cured only 4 of the 14. The likely reason is that a calm computer sleeps through frames that are not urgent, and so cannot know.
-It would have to wake once more in each beat, and the analysis would have to allow every class for that round. So the planner should switch it on only where a release can outlast the last beat before its deadline. That is not built.
+It would have to wake once more in each beat, and the analysis would have to allow every class for that round. So the planner should switch it on only where a release can outlast the last beat before its deadline. [A later entry](strained-plans.md) does so.
 
 In 426, a computer that returned from a pause of 4.7 ms stood in the instant that its first vouch went, because its stall had run while it was shy. That stall should begin when its shyness ends.
 

@@ -39,7 +39,7 @@ Parts of parcels keep a one-byte code, since a parcel has its own 40-bit checksu
 
 ## Left
 
-A long message's last frame is as long as its others, which costs the lander about half a percent of the bus. A joiner's buffer is sized for the longest frames, so a sensor of the lander needs 119 kB of RAM.
+A joiner's buffer is sized for the longest frames, so a sensor of the lander needs 119 kB of RAM.
 
 Classic vehicles do pay. Ten seconds of `mission.toml` in one process went from 6,849 to 7,215 million instructions, and about half of that is in the core's path for data.
 A separate copy of that path for classic frames won back only 36 million, so it was left out.

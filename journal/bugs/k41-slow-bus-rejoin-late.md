@@ -14,7 +14,7 @@ Test: `test_a_snapshot_that_is_only_held_up_is_not_sent_twice`.
 **What is left.** The rinse could use the gaps between a snapshot's parts, as it did in 0.4.0. But until the snapshot is whole only 16 bits show that the group has
 this node's plan (K14). Ranking them above more data would spend that data's deadlines, and the analysis would have to count it.
 
-**Test.** `test_a_computer_rejoins_a_full_slow_bus_in_time`, an expected failure.
+**Test.** `test_a_computer_rejoins_a_full_slow_bus_in_time`.
 
 ## A second attempt
 
@@ -37,3 +37,7 @@ The rest are carries or restarts at 125 kbit/s beside further faults.
 
 **A tester's lead,** which the code before the blocks of era numbers passed. Of six computers at 125 kbit/s one had a blank disk, and the caller rebooted in the founding. It was heard but could not yet back the next call, which
 therefore had skipped too little, and was replaced only after 47 ms. The group was back 19 ms late. It was traced, and no fix was tried.
+
+## A third attempt
+
+Announcements of the disks took a quarter of that bus, and a snapshot got only half of what they left. [Both are cured](../strained-plans.md#a-slow-bus), and the ten rejoins are in time.

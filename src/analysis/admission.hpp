@@ -7,7 +7,7 @@
 namespace kestrel::analysis {
 
 constexpr bool overloads(double demand) { return demand >= 1; }
-// One sentence, if it does.
-std::optional<std::string> overload_text(double demand);
+// One sentence, if it does so in the long run, or in a burst: see deploy::Load::strain.
+std::optional<std::string> overload_text(double demand, double strain = 0);
 
 }  // namespace kestrel::analysis

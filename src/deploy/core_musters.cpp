@@ -10,9 +10,7 @@ namespace {
 
 using namespace protocol::core;  // NOLINT(google-build-using-namespace): it fills that namespace's tables
 
-// No stock controller can share a bus with musters. So only a bus that is this full without them gets any,
-// and only if they free this much of it.
-constexpr double kBusy = 0.7;
+// No stock controller can share a bus with musters, so they must free this much of it.
 constexpr double kLeastGain = 0.02;
 // Of the beats and life-signs alone, since the demand also falls if musters tip a plan into sharing rounds.
 constexpr double kLeastUpkeepSaved = 0.03;
@@ -40,15 +38,15 @@ double muster_bits(const Plan& plan) {
   return plan.musters.needed * (can::mean_bits(0) + Seconds(plan.musters.length) / plan.timing.bit);
 }
 
-bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle) {
+// This layout has those choices, and no musters.
+bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle, Choices choices) const {
   const vehicle::Hardware& hardware = vehicle.hardware;
   // Only the guardian's watchdog stops a paused node's answers.
   if (!hardware.muster || !hardware.monitor || !hardware.guardian ||
       vehicle.bound.omissions >= kMostMustersNeeded)
     return false;
-  const CoreLayout without(vehicle, Checks::free);
-  if (without.demand() < kBusy) return false;
-  const CoreLayout with(vehicle, Checks::free, true);
+  choices.musters = true;
+  const CoreLayout with(vehicle, choices);
   const Plan& plan = with.plan_;
   const Timing& t = plan.timing;
   // Software answers a frame during its muster. Should that be cut short, it has the first vouch of a beat.
@@ -56,8 +54,7 @@ bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle) {
                         t.reaction < std::min(plan.musters.length, least_vouch_bits(plan.framing) * t.bit);
   const bool in_one_window = vehicle.bound.window >= kCallBeats * t.beat;
   return plan.musters.nodes != 0 && is_quick && in_one_window && fits_in_a_beat(vehicle, plan) &&
-         with.demand() + kLeastGain <= without.demand() &&
-         with.upkeep() + kLeastUpkeepSaved <= without.upkeep();
+         with.demand() + kLeastGain <= demand() && with.upkeep() + kLeastUpkeepSaved <= upkeep();
 }
 
 // A computer's gates answer in roll calls instead. And whatever its gates answer, a silent babbler must be

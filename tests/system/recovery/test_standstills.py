@@ -149,15 +149,13 @@ def test_a_computer_that_returns_in_a_jam_soon_reports_its_removal(simulate, his
     assert history_of(tmp_path / "run", "--event", "excluded", "--node", "fc-c")[0]["t"] < 160_000
 
 
-@pytest.mark.known_failure("K41: a rejoin is counted in bit times", "recovery/rejoin-time")
 def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, tmp_path):
     late = []
     for at_ms in range(1000, 1200, 20):
         scenario = write_scenario(tmp_path, 1.6, crash("c6", at_ms, restart_after_ms=8))
         recovery = simulate(VEHICLES / "full-slow-bus.toml", scenario, judged=False)["promises"]["recovery"]
         late += [breach for breach in recovery["first"] if breach["check"] == "rejoin-time"]
-    with known_breach():
-        assert not late
+    assert not late
 
 
 @pytest.mark.known_failure("the wait for an old plan's members (K14)", "recovery/rejoin-time")

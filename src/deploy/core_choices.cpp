@@ -1,0 +1,81 @@
+// What a plan spends the bus's time on, and what it gives up to save some: see journal/strained-plans.md.
+#include "deploy/core_layout.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+using protocol::core::StreamPlan;
+using vehicle::Stream;
+using vehicle::Vehicle;
+
+constexpr double kRoomyInABurst = 0.85;  // of a deadline: the rest is for lost frames and life-signs
+// Above these, wide frames cost proofs and much of a refill's time.
+constexpr double kRoomyIfWide = 0.45;
+constexpr double kRoomyInAWideBurst = 0.7;
+// From this load on, musters are worth having even without strain.
+constexpr double kBusy = 0.7;
+
+// Each has a price, so it is made only above some strain, and only if it eases that.
+struct Saving {
+  bool Choices::*choice;
+  double above;
+};
+constexpr double kLeastRelief = 0.005;
+constexpr double kOverstrained = 0.92;
+constexpr auto kSavings = std::to_array<Saving>({
+    {&Choices::beats_wait, kStrained},             // slower messages take up to half a beat longer
+    {&Choices::urgent_data_waits, kOverstrained},  // urgent messages have less time left for faults
+    {&Choices::rare_life_signs, kOverstrained},    // and so has a removal
+});
+
+}  // namespace
+
+CoreLayout::CoreLayout(const Vehicle& vehicle) : CoreLayout(vehicle, choose(vehicle)) {}
+
+Choices CoreLayout::choose(const Vehicle& vehicle) {
+  const auto strain_with = [&](Choices tried) { return CoreLayout(vehicle, tried).load(vehicle).strain(); };
+  Choices choices;
+  const CoreLayout plain(vehicle, choices);
+  double strain = plain.load(vehicle).strain();
+  choices.musters =
+      (plain.demand() >= kBusy || strain > kStrained) && plain.gains_by_musters(vehicle, choices);
+  if (strain <= kStrained) {
+    choices.checks = has_room_for(vehicle, Checks::wide)    ? Checks::wide
+                     : has_room_for(vehicle, Checks::bytes) ? Checks::bytes
+                                                            : Checks::free;
+    return choices;
+  }
+  if (choices.musters) strain = strain_with(choices);
+  for (const auto& [choice, above] : kSavings) {
+    if (strain <= above) continue;
+    choices.*choice = true;
+    const double eased = strain_with(choices);
+    choices.*choice = eased + kLeastRelief <= strain;
+    if (choices.*choice) strain = eased;
+  }
+  return choices;
+}
+
+// On average, and within each deadline for a blocking frame, all that may be released together, and a round.
+bool CoreLayout::has_room_for(const Vehicle& vehicle, Checks checks) {
+  // FD frames have their seals.
+  if (vehicle.framing.fd() || vehicle.application_load() >= kRoomy) return false;
+  const CoreLayout checked(vehicle, {checks});
+  const bool wide = checks == Checks::wide;
+  const auto fits = [&](const vehicle::MessageClass& one) {
+    double bits = blocking_bits(vehicle) + mean_round_bits(checked.plan_);
+    // Wide frames also fill the slots, which go before prompt data.
+    if (wide && one.deadline < kPromptDeadline * vehicle.bit_time())
+      bits += checked.fullest_slot_ * static_cast<double>(one.deadline / checked.plan_.timing.beat + 1);
+    for (std::size_t id = 0; const StreamPlan& s : checked.streams_) {
+      const Stream& stream = vehicle.streams[id++];
+      if (stream.retired || s.deadline > one.deadline) continue;
+      bits += releases_in(stream, one.deadline) * stream.burst * s.parts * can::mean_bits(s.part_size, true);
+    }
+    return bits * Seconds(vehicle.bit_time()) <
+           (wide ? kRoomyInAWideBurst : kRoomyInABurst) * Seconds(one.deadline);
+  };
+  return checked.demand() < (wide ? kRoomyIfWide : kRoomy) && std::ranges::all_of(vehicle.classes, fits);
+}
+
+}  // namespace kestrel::deploy

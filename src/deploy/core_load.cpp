@@ -1,0 +1,148 @@
+#include "deploy/core_load.hpp"
+
+#include <cmath>
+#include <map>
+
+#include "deploy/core_layout.hpp"
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/clock.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace protocol::core;  // NOLINT(google-build-using-namespace): it reads that namespace's tables
+using vehicle::Stream;
+
+constexpr int kBacklogSteps = 20;
+
+}  // namespace
+
+double mean_round_bits(const Plan& plan) {
+  return plan.majority() * plan.framing.mean_bits(vouch_form(plan.framing).size);
+}
+
+Load::Load(const vehicle::Vehicle& vehicle, const Plan& plan, bool on_beats)
+    : vehicle_(vehicle), plan_(plan), rounds_(rounds(on_beats)) {
+  const Timing& t = plan.timing;
+  const Nanos cycle = plan.quiet_beats * t.beat;
+  upkeep_ = share(can::mean_bits(kMarker.size) + can::mean_bits(kTime.size), kReadingPeriod * plan.pace()) +
+            share(muster_bits(plan), cycle);
+  if (t.checkpoint_beats == 0)
+    upkeep_ += plan.seats() * share(can::mean_bits(kAnnouncement.size), t.announce);
+  for (const NodeSet slot : plan.slots) upkeep_ += std::popcount(slot) * share(can::mean_bits(0), cycle);
+  for (std::size_t id = 0; const Stream& stream : vehicle.streams) {
+    const StreamPlan& s = plan.streams[id++];
+    const double long_form = plan.framing.mean_bits(long_size(s), true);
+    const double frame = s.turns > 0 ? plan.framing.mean_bits(short_size(s), s.wide) : long_form;
+    const double saved = long_form - plan.framing.mean_bits(last_size(s), true);
+    costs_.push_back({.release = stream.burst * (s.parts * frame - saved),
+                      .first_form = long_form - frame,
+                      .in_slot = s.rides ? long_form - can::mean_bits(0) : 0});
+    data_ += share(costs_.back().release, stream.period);
+    if (s.rides) data_ -= share(can::mean_bits(0), std::max(stream.period, cycle));
+  }
+}
+
+double Load::share(double bits, Nanos every) const {
+  return bits * Seconds(plan_.timing.bit) / Seconds(every);
+}
+
+Load::Rounds Load::rounds(bool on_beats) const {
+  const Timing& t = plan_.timing;
+  const double round = mean_round_bits(plan_);
+  const double beats = share(round, t.beat);
+  double urgent = 0;
+  for (std::size_t id = 0; const Stream& stream : vehicle_.streams) {
+    const StreamPlan& s = plan_.streams[id++];
+    if (s.urgent) urgent += share(round, stream.period) / std::max(std::popcount(plan_.tick_of(s)), 1);
+  }
+  if (t.reserve != kNever) {
+    // A round also serves all that come while the first is waiting for it.
+    const Nanos wait = std::ranges::min(plan_.streams, {}, &StreamPlan::deadline).deadline - t.reserve;
+    urgent /= 1 + urgent / share(round, std::max(wait, t.frame));
+  }
+  const double least = std::max(urgent, beats);
+  if (on_beats) return {least, least, least};
+  // A beat has a round to itself if none comes while it waits.
+  const double usual = std::max(urgent + beats * std::exp(-urgent / share(round, t.lead)), least);
+  return {least, usual, urgent + beats};
+}
+
+std::vector<Nanos> Load::slower_deadlines() const {
+  std::vector<Nanos> deadlines;
+  for (std::size_t id = 0; const StreamPlan& s : plan_.streams) {
+    if (!vehicle_.streams[id++].retired && !s.urgent && std::ranges::count(deadlines, s.deadline) == 0)
+      deadlines.push_back(s.deadline);
+  }
+  return deadlines;
+}
+
+Nanos Load::busiest_offset(Nanos deadline) const {
+  std::map<Nanos, double> bits{{0ns, 0}};
+  for (std::size_t id = 0; id < costs_.size(); ++id) {
+    const Stream& stream = vehicle_.streams[id];
+    if (stream.offset && !stream.retired && plan_.streams[id].deadline <= deadline)
+      bits[*stream.offset] += costs_[id].release;
+  }
+  return std::ranges::max_element(bits, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+// The least share of the bus with which the classes up to that deadline have nothing left to send at some
+// time `within` that long. `releases` says how many a stream has until then. It looks no further once that is
+// under `enough`.
+double Load::backlog(Nanos deadline, Nanos within, double enough, auto releases) const {
+  const Nanos cycle = plan_.quiet_beats * plan_.timing.beat;
+  double least = INFINITY;
+  for (int step = kBacklogSteps; step > 0 && within > 0ns && least >= enough; --step) {
+    const Nanos time = within * step / kBacklogSteps;
+    double bits = blocking_bits(vehicle_);
+    for (std::size_t id = 0; id < costs_.size(); ++id) {
+      if (vehicle_.streams[id].retired) continue;
+      const double count = releases(vehicle_.streams[id], time);
+      const double slots = std::min(count, Seconds(time) / cycle);
+      const Cost& cost = costs_[id];
+      bits += plan_.streams[id].deadline > deadline
+                  ? slots * cost.in_slot
+                  : count * cost.release + std::min(count, 1.0) * cost.first_form -
+                        (plan_.streams[id].rides ? slots * can::mean_bits(0) : 0);
+    }
+    least = std::min(least, share(bits, time) + upkeep_ + rounds_.usual);
+  }
+  return least;
+}
+
+Nanos Load::deadline_that_fills(double bus) const {
+  const auto mean = [](const Stream& stream, Nanos time) { return Seconds(time) / stream.period; };
+  Nanos shortest = kNever;
+  for (const Nanos deadline : slower_deadlines()) {
+    if (deadline < shortest && backlog(deadline, 1h, bus, mean) >= bus) shortest = deadline;
+  }
+  return shortest;
+}
+
+double Load::strain() const {
+  double strain = usual();
+  for (const Nanos deadline : slower_deadlines()) {
+    const auto expected = [start = busiest_offset(deadline)](const Stream& stream, Nanos time) {
+      if (!stream.offset || stream.min_gap) return Seconds(time) / stream.period;
+      const Nanos first = ((*stream.offset - start) % stream.period + stream.period) % stream.period;
+      return std::ceil(Seconds(time - first) / stream.period);
+    };
+    const Nanos round = plan_.timing.frame + plan_.majority() * plan_.timing.vouch;
+    strain = std::max(strain, backlog(deadline, deadline - round, strain, expected));
+  }
+  return strain;
+}
+
+bool Load::may_miss_a_beat() const {
+  const Timing& t = plan_.timing;
+  const auto most = [](const Stream& stream, Nanos time) { return releases_in(stream, time - 1ns); };
+  return std::ranges::any_of(slower_deadlines(), [&](Nanos deadline) {
+    // A beat is less than the `late` flag can tell of a longer deadline.
+    return deadline < kStepsInDeadline * t.beat &&
+           backlog(deadline, deadline - t.beat - t.lead - plan_.majority() * t.vouch, 1, most) > 1;
+  });
+}
+
+}  // namespace kestrel::deploy

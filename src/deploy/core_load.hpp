@@ -1,0 +1,61 @@
+// What a plan takes of the bus without faults. These are estimates for the planner: src/analysis has the
+// bounds.
+#pragma once
+
+#include <vector>
+
+#include "protocol/core/plan.hpp"
+#include "vehicle/vehicle.hpp"
+
+namespace kestrel::deploy {
+
+// Of a majority's vouches.
+double mean_round_bits(const protocol::core::Plan& plan);
+
+class Load {
+ public:
+  // `on_beats`: every urgent message is released at a beat, whose round serves it.
+  Load(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan, bool on_beats);
+
+  // The share of the bus in the long run, if beats and urgent messages share all the rounds that they can.
+  [[nodiscard]] double least() const { return data_ + upkeep_ + rounds_.least; }
+  // As many as they are likely to.
+  [[nodiscard]] double usual() const { return data_ + upkeep_ + rounds_.usual; }
+  // And if they share only those that they must.
+  [[nodiscard]] double most() const { return data_ + upkeep_ + rounds_.most; }
+  // The shortest deadline whose classes, with all that outranks them, usually take that share. Or kNever.
+  [[nodiscard]] Nanos deadline_that_fills(double bus) const;
+  // The share that is to be expected where it is highest: in the long run, or from a class's largest release
+  // to its deadline. Over 1, deadlines are missed.
+  [[nodiscard]] double strain() const;
+  // Whether, if all streams were released together, a message could miss the last beat before its deadline.
+  [[nodiscard]] bool may_miss_a_beat() const;
+
+ private:
+  struct Rounds {
+    double least = 0;
+    double usual = 0;
+    double most = 0;
+  };
+  // In bit times.
+  struct Cost {
+    double release = 0;
+    double first_form = 0;  // what the long form adds to a stream's first message
+    double in_slot = 0;     // what a frame adds to its sender's slot, if it rides there
+  };
+
+  [[nodiscard]] double share(double bits, Nanos every) const;
+  [[nodiscard]] Rounds rounds(bool on_beats) const;
+  [[nodiscard]] std::vector<Nanos> slower_deadlines() const;
+  [[nodiscard]] Nanos busiest_offset(Nanos deadline) const;
+  [[nodiscard]] double backlog(Nanos deadline, Nanos within, double enough, auto releases) const;
+
+  const vehicle::Vehicle& vehicle_;
+  const protocol::core::Plan& plan_;
+  std::vector<Cost> costs_;  // by stream
+  double data_ = 0;
+  double upkeep_ = 0;  // life-signs, musters, the clock and the disks
+  Rounds rounds_;
+};
+
+}  // namespace kestrel::deploy
