@@ -97,6 +97,13 @@ def test_hardware_that_cannot_be_is_refused(kestrel, changed, line, cause):
     assert cause in kestrel("plan", changed('adapter = "stock"', line), status=2).stderr
 
 
+def test_the_examples_removal_time_is_proved(kestrel, root):
+    options = root / "examples/flatsat/vehicle.toml", "--faults", "crashes"
+    found = kestrel("adversary", *options, "--removal", "--climbs", 2, "--steps", 40, "--jobs", 1).stdout
+    slowest, bound = map(float, re.search(r"([\d.]+) us found, ([\d.]+) us analysed", found).groups())
+    assert 0 < slowest <= bound <= 160_000
+
+
 def test_the_adversary_stays_under_the_analysis(kestrel, changed):
     light = changed(r"period_ms = (\d+)", r"period_ms = \g<1>0")
     model = "--faults", "crashes"
