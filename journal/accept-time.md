@@ -52,3 +52,10 @@ syncs, or in 36 at 45%, so its cause is inferred.
 A quiet sync leaves the real `fdatasync` until the announcement, up to 32 ms later. A real failure is recorded from when it is seen, so the disk counts
 as writable meanwhile, and three failures in a row then break the promise. A disk that has failed once now gets no more quiet syncs in that life.
 That leaves only first failures. To close those too would take about four times as many real syncs on every healthy disk.
+
+## A light vehicle
+
+The promise cannot be kept even at 6% load, with one message every 2 ms. After an absence of A ms, the messages up to 35 ms before the return are due 15 ms after it, and a sync takes 5 of those.
+That leaves 10 ms for (A − 35) / 2 frames of 0.115 ms, so no protocol manages A over 210 ms. Ours needs 3 ms for its snapshot and shares the bus, and manages about 90 ms.
+
+Now that syncs overlap, pages of 32 entries were tried again. They reach 93 ms, and 26 of the 700 runs miss where 30 do. Pages of 16 give 31. That is within the noise, so they were left out.
