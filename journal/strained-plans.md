@@ -60,6 +60,6 @@ Those are the seeds that the changes were chosen on. [Figures](../docs/figures.m
 
 ## Wrong guesses
 
-- **"A rescue is free if no message needs one, and worth it if one does."** On an overloaded bus some message always needs one. At one a beat they took 10% of the bus, and at one in half a deadline they still lengthened a backlog by a fifth. They may now take an eighth of the spare time.
+- **"A rescue is free if no message needs one, and worth it if one does."** On an overloaded bus some message always needs one. At one a beat they took 10% of the bus, and at one in half a deadline they still lengthened a backlog by a fifth. They may now take an eighth of the spare time. On a bus that was 96% full even that saved only 2 of 31 late messages, and made rejoins later, so such a bus has none.
 - **"The analysis can ignore rescues, since a proved message never needs one."** A class that is not proved can cause them, and delay one that is. So they are a choice of the plan, and are counted wherever a plan has them.
 - **"Urgent releases are random enough for a Poisson estimate."** Loops with round periods can avoid the beats for good. One vehicle was 2 points fuller than estimated, so the savings begin at 92% and not at 95%.
