@@ -75,8 +75,13 @@ LineFormat::LineFormat(const vehicle::Vehicle& vehicle)
 }
 
 void LineFormat::append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const {
-  const auto& [layouts, names] = signals_.at(stream);
+  const auto& [layouts, names, last_data, last_text] = signals_.at(stream);
   if (layouts.empty()) return;
+  if (!last_text.empty() && std::ranges::equal(data, last_data)) {
+    out += last_text;
+    return;
+  }
+  const std::size_t start = out.size();
   out += R"(,"signals":{)";
   for (const auto [signal, raw] : vehicle::decode_raw(layouts, data)) {
     if (out.back() != '{') out += ',';
@@ -88,6 +93,8 @@ void LineFormat::append_signals(std::string& out, StreamId stream, std::span<con
     }
   }
   out += '}';
+  last_data.assign(data.begin(), data.end());
+  last_text.assign(out, start);
 }
 
 void LineFormat::append_payload(std::string& out, const auto& line) const {

@@ -58,6 +58,9 @@ class LineFormat {
   struct Signals {
     std::vector<vehicle::Signal> layouts;
     std::vector<std::string> names;  // as JSON strings
+    // A message is printed when it is submitted, and again at each instant that some nodes deliver it.
+    mutable std::vector<std::uint8_t> last_data{};
+    mutable std::string last_text{};
   };
   std::vector<Signals> signals_;  // of each stream
 };

@@ -69,10 +69,24 @@ std::string to_json(const RunEnd& end) {
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
+// Each pass over a record meets the same text again, and each resume mostly the same vehicle. One with many
+// signals takes longer to parse than a minute of its history.
 RunInfo parse_run_info(std::string_view text) {
+  struct Parsed {
+    std::string text;
+    std::string vehicle_text;
+    std::optional<RunInfo> info;
+  };
+  // On the heap, since a library that Python loads has little room for thread-local data.
+  thread_local auto kept = std::make_unique<Parsed>();
+  Parsed& last = *kept;
+  if (last.info && text == last.text) return *last.info;
   const json fields = json::parse(text);
-  RunInfo info{vehicle::parse_vehicle(fields.at("vehicle").get<std::string>(), "the record's vehicle"),
-               fields.at("scenario"), fields.at("protocol"), fields.at("seed"), fields.at("replay_command")};
+  std::string vehicle_text = fields.at("vehicle");
+  const bool known = last.info && vehicle_text == last.vehicle_text;
+  RunInfo info{
+      known ? last.info.value().vehicle : vehicle::parse_vehicle(vehicle_text, "the record's vehicle"),
+      fields.at("scenario"), fields.at("protocol"), fields.at("seed"), fields.at("replay_command")};
   for (const json& one : fields.value("identifiers", json::array())) {
     const auto stream = one.at(2).is_null() ? std::nullopt : std::optional(one.at(2).get<StreamId>());
     if (stream >= info.vehicle.streams.size()) throw_damaged("an identifier's stream is out of range");
@@ -82,6 +96,7 @@ RunInfo parse_run_info(std::string_view text) {
   info.lineage = fields.value("lineage", Lineage{});
   info.remote_disks = fields.value("remote_disks", NodeSet{0}) & info.vehicle.computers();
   info.program_failures = failures_in(fields);
+  last = {std::string(text), std::move(vehicle_text), info};
   return info;
 }
 

@@ -28,9 +28,9 @@ constexpr std::size_t kLongestPreamble = 1 << 20;
 constexpr std::size_t kWindow = 64;
 
 std::string_view take_word(std::string_view& text) {
-  constexpr std::string_view kBlanks = " \t\r";
-  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
-  const std::string_view word = text.substr(0, text.find_first_of(kBlanks));
+  const auto is_blank = [](char one) { return one == ' ' || one == '\t' || one == '\r'; };
+  text = {std::ranges::find_if_not(text, is_blank), text.end()};
+  const std::string_view word(text.begin(), std::ranges::find_if(text, is_blank));
   text.remove_prefix(word.size());
   return word;
 }

@@ -34,7 +34,8 @@ class Follower final : public record::Observer {
   void look(Nanos at) {
     const verify::Health health = faults_.health_at(at);
     next_change_ = health.next_change;
-    behind_[at] = health.cut_off == all_ ? 0 : health.cut_off;
+    const NodeSet behind = health.cut_off == all_ ? 0 : health.cut_off;
+    if (behind != behind_.rbegin()->second) behind_[at] = behind;
   }
 
   verify::FaultsInForce faults_;
@@ -53,6 +54,7 @@ Cuts::Cuts(const record::Reader& run, Nanos from, Nanos to)
 }
 
 bool Cuts::hide(const record::Attempt& attempt) const {
+  if (behind_.size() == 1) return false;
   // A receiver needs a frame up to the end of its CRC.
   const Nanos read = end_of_frame(attempt, vehicle_) - can::kTailBits * vehicle_.bit_time();
   NodeSet behind = 0;

@@ -108,22 +108,24 @@ std::size_t frame_length(std::size_t bytes) {
 std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data) {
   const bool classic = data.size() <= sizeof(can::Bytes);
   const std::size_t padding = frame_length(data.size()) - data.size();
-  return fmt::format("{}{}{:02X}{}", wire::format_id({.id = id.value, .extended = id.extended}),
-                     classic ? "#" : "##0", fmt::join(data, ""), std::string(2 * padding, '0'));
+  std::string text = wire::format_id({.id = id.value, .extended = id.extended}) + (classic ? "#" : "##0");
+  wire::append_hex(text, data);
+  text.append(2 * padding, '0');
+  return text;
 }
 
 std::size_t write_delivered(const record::Reader& run, const Window& window, std::optional<NodeId> node,
                             std::FILE* out) {
   const std::vector<vehicle::CanId> ids = identifiers_of(run.info().vehicle.streams);
   std::size_t too_long = 0;
+  Output output(out);
   const Visit write = [&](Nanos at, const Message& message) {
     if (message.stream == record::kViewStream || at < window.from || at >= window.to) return;
     if (message.data.size() > kLongestFdFrame) {
       ++too_long;
       return;
     }
-    fmt::print(out, "({}) {} {}\n", format_timestamp(at), kInterfaceNames[0],
-               format_message(ids.at(message.stream), message.data));
+    write_log_line(output, at, kInterfaceNames[0], format_message(ids.at(message.stream), message.data));
   };
   if (node) {
     play_node(run, window, *node, write);

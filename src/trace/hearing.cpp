@@ -42,7 +42,7 @@ Hearing::Hearing(const vehicle::Vehicle& vehicle)
 
 void Hearing::on_lines(std::string_view lines) {
   for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos; lines.remove_prefix(end + 1))
-    take(lines.substr(0, end));
+    take(parse(lines.substr(0, end)));
 }
 
 void Hearing::read(std::istream& lines, const std::string& file) {
@@ -50,13 +50,13 @@ void Hearing::read(std::istream& lines, const std::string& file) {
   std::string text;
   for (std::size_t number = 1; std::getline(lines, text); ++number) {
     if (text.find_first_not_of(" \t\r") == std::string::npos) continue;
+    std::optional<Line> line;
     try {
-      take(text);
-    } catch (const nlohmann::json::exception&) {
+      take(line.emplace(parse(text)));
+    } catch (const vehicle::InputError& error) {
+      if (line) throw vehicle::InputError(fmt::format("{}:{}: {}", file, number, error.what()));
       bad.add(number, "this is not a line as `kestrel decode` writes them");
       on_gap(heard_.last_at);
-    } catch (const vehicle::InputError& error) {
-      throw vehicle::InputError(fmt::format("{}:{}: {}", file, number, error.what()));
     }
   }
   bad.finish();
@@ -89,19 +89,32 @@ void Hearing::on_gap(Nanos at) {
   on_disturbance(at, at);
 }
 
-void Hearing::take(std::string_view text) {
-  const auto line = nlohmann::json::parse(text);
-  constexpr std::int64_t kLatest = kNever.count() / 1000;
-  const Nanos at =
-      std::chrono::microseconds(std::clamp(line.at("t").get<std::int64_t>(), -kLatest / 2, kLatest));
-  if (line.at("ev") == "excluded") return on_gap(at);
-  const std::uint64_t position = line.at("pos");
-  line.at("ev") == "view" ? take_view(at, line.at("members")) : take_message(at, line, text);
+Hearing::Line Hearing::parse(std::string_view text) {
+  fields_.read(text);
+  constexpr double kLatest = static_cast<double>(kNever.count()) / 1000 - 1;
+  const auto micros = static_cast<std::int64_t>(std::clamp(fields_.number("t"), -kLatest / 2, kLatest));
+  Line line{text, fields_.text("ev"), std::chrono::microseconds(micros)};
+  if (line.event == "excluded") return line;
+  line.position = fields_.count<std::uint64_t>("pos");
+  if (line.event == "view") {
+    line.members = fields_.texts("members");
+  } else {
+    line.stream = fields_.text("stream");
+    if (!fields_.is_null("late")) line.late = fields_.flag("late");
+  }
+  return line;
+}
 
-  if (in_gap_ || (!next_ && line.at("ev") != "view")) on_disturbance(at, at);
+void Hearing::take(const Line& line) {
+  const Nanos at = line.at;
+  if (line.event == "excluded") return on_gap(at);
+  const std::uint64_t position = line.position;
+  line.event == "view" ? take_view(at, line.members) : take_message(line);
+
+  if (in_gap_ || (!next_ && line.event != "view")) on_disturbance(at, at);
   if (next_ && (position < *next_ || (position > *next_ && !in_gap_))) {
     add_breach(heard_.order, at, position < *next_ ? "position-repeats" : "hole",
-               fmt::format("position {} follows position {}", position, *next_ - 1), text);
+               fmt::format("position {} follows position {}", position, *next_ - 1), line.text);
   }
   next_ = position + 1;
   in_gap_ = false;
@@ -110,9 +123,9 @@ void Hearing::take(std::string_view text) {
   judge_late(at);
 }
 
-void Hearing::take_view(Nanos at, const std::vector<std::string>& members) {
+void Hearing::take_view(Nanos at, const std::vector<std::string_view>& members) {
   NodeSet view = 0;
-  for (const std::string& name : members) {
+  for (const std::string_view name : members) {
     const std::optional<NodeId> node = vehicle_.find_node(name);
     if (!node) throw vehicle::InputError(fmt::format("the vehicle has no node {:?}", name));
     view |= only(*node);
@@ -122,19 +135,20 @@ void Hearing::take_view(Nanos at, const std::vector<std::string>& members) {
   view_ = view;
 }
 
-void Hearing::take_message(Nanos at, const nlohmann::json& line, std::string_view text) {
-  const auto found = streams_.find(line.at("stream"));
+void Hearing::take_message(const Line& line) {
+  const auto found = streams_.find(line.stream);
   if (found == streams_.end())
-    throw vehicle::InputError("the vehicle has no stream " + line["stream"].dump());
+    throw vehicle::InputError(fmt::format("the vehicle has no stream {:?}", line.stream));
   const StreamId id = found->second;
-  const bool untimed = line.at("late").is_null();
-  const bool late = !untimed && line["late"].get<bool>();
+  const Nanos at = line.at;
+  const bool untimed = !line.late;
+  const bool late = line.late.value_or(false);
   Heard::Stream& stream = heard_.streams[id];
   ++stream.delivered;
   stream.untimed += untimed ? 1 : 0;
   stream.late += late ? 1 : 0;
   stream.longest_gap = std::max(stream.longest_gap, at - std::exchange(delivered_at_[id], at));
-  if (late) late_.push_back({at, id, std::string(text)});
+  if (late) late_.push_back({at, id, std::string(line.text)});
 }
 
 // A fault may show only when its node is removed, and deadlines need not hold for a while after it.

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <unordered_map>
 
+#include "record/line_fields.hpp"
 #include "trace/decode.hpp"
 
 namespace kestrel::trace {
@@ -71,15 +72,29 @@ class Hearing final : public DecodeSink {
     std::string line;
   };
 
-  void take(std::string_view text);
-  void take_view(Nanos at, const std::vector<std::string>& members);
-  void take_message(Nanos at, const nlohmann::json& line, std::string_view text);
+  struct Line {
+    std::string_view text;
+    std::string_view event;
+    Nanos at{};
+    std::uint64_t position = 0;
+    std::vector<std::string_view> members{};
+    std::string_view stream{};
+    std::optional<bool> late{};
+  };
+
+  // Throws vehicle::InputError if `decode` cannot have written it.
+  Line parse(std::string_view text);
+  // And this, if it is of another vehicle.
+  void take(const Line& line);
+  void take_view(Nanos at, const std::vector<std::string_view>& members);
+  void take_message(const Line& line);
   void on_gap(Nanos at);
   // Judges the late messages whose excuse would have shown by then.
   void judge_late(Nanos now);
 
   const vehicle::Vehicle& vehicle_;
-  std::unordered_map<std::string, StreamId> streams_;
+  std::unordered_map<std::string_view, StreamId> streams_;
+  record::LineFields fields_;
   Heard heard_;
   std::optional<std::uint64_t> next_;  // position
   bool in_gap_ = false;

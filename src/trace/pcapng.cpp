@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <linux/can.h>
 
+#include "trace/output.hpp"
 #include "trace/sighting.hpp"
 #include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
@@ -18,10 +19,19 @@ constexpr std::uint16_t kLinkTypeSocketCan = 227;
 enum class Option : std::uint16_t { end = 0, comment = 1, interface_name = 2, time_resolution = 9 };
 
 // In the host's byte order, which the section header declares.
-template <class... Values>
-std::string pack(const Values&... values) {
-  std::string bytes;
-  (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
+template <class Value>
+std::string_view bytes_of(const Value& value) {
+  if constexpr (std::is_same_v<Value, std::string>) {
+    return value;
+  } else {
+    return {reinterpret_cast<const char*>(&value), sizeof value};
+  }
+}
+
+std::string pack(const auto&... values) {
+  std::string bytes((bytes_of(values).size() + ...), '\0');
+  char* next = bytes.data();
+  ((next += bytes_of(values).copy(next, bytes_of(values).size())), ...);
   return bytes;
 }
 
@@ -32,9 +42,9 @@ std::string option(Option code, std::string_view value) {
 }
 
 std::string block(std::uint32_t type, const std::string& body, const std::string& options = {}) {
-  const std::string content = options.empty() ? body : body + options + option(Option::end, {});
-  const auto size = static_cast<std::uint32_t>(content.size() + 12);
-  return pack(type, size) + content + pack(size);
+  const std::string end = options.empty() ? "" : option(Option::end, {});
+  const auto size = static_cast<std::uint32_t>(body.size() + options.size() + end.size() + 12);
+  return pack(type, size, body, options, end, size);
 }
 
 std::string file_header(const record::Reader& run, const Window& window) {
@@ -66,9 +76,9 @@ std::string socketcan(can::FrameView frame) {
 std::string packet(BusId bus, Nanos at, const std::string& content, const std::string& options = {}) {
   const auto time = static_cast<std::uint64_t>((kEpoch + at).count());
   const auto size = static_cast<std::uint32_t>(content.size());
-  const std::string header = pack(std::uint32_t{bus}, static_cast<std::uint32_t>(time >> 32),
-                                  static_cast<std::uint32_t>(time), size, size);
-  return block(kEnhancedPacket, header + content, options);
+  const std::string body = pack(std::uint32_t{bus}, static_cast<std::uint32_t>(time >> 32),
+                                static_cast<std::uint32_t>(time), size, size, content);
+  return block(kEnhancedPacket, body, options);
 }
 
 std::string explain(const record::Attempt& attempt) {
@@ -83,7 +93,8 @@ std::string explain(const record::Attempt& attempt) {
 
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out) {
   const vehicle::Vehicle rates = window.rates(run);
-  const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
+  TimeSorter<std::string> sorter;
+  const auto describe = [&](const record::Attempt& attempt) {
     if (const auto seen = frame_of(attempt, rates)) {
       sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(seen->frame)));
     }
@@ -93,11 +104,10 @@ void write_pcapng(const record::Reader& run, const Window& window, std::FILE* ou
                  packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));
     }
   };
-  const auto write = [&](Nanos /*at*/, const std::string& bytes) {
-    std::fwrite(bytes.data(), 1, bytes.size(), out);
-  };
+  Output output(out);
+  const auto write = [&](Nanos /*at*/, const std::string& bytes) { output.add(bytes); };
   write({}, file_header(run, window));
-  TimeSorter().play(run, window, describe, write);
+  sorter.play(run, window, describe, write);
 }
 
 }  // namespace kestrel::trace

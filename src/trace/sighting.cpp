@@ -93,11 +93,31 @@ ErrorFrame error_frame(const record::Attempt& attempt, int ratio) {
   }
 }
 
+void write_timestamp(Nanos time, auto write) {
+  constexpr std::size_t kDecimals = 6;
+  const fmt::format_int micros(std::chrono::duration_cast<std::chrono::microseconds>(kEpoch + time).count());
+  const std::string_view digits(micros.data(), micros.size());
+  write(digits.substr(0, digits.size() - kDecimals));
+  write(".");
+  write(digits.substr(digits.size() - kDecimals));
+}
+
 }  // namespace
 
 std::string format_timestamp(Nanos time) {
-  const auto micros = std::chrono::duration_cast<std::chrono::microseconds>(kEpoch + time).count();
-  return fmt::format("{}.{:06}", micros / 1'000'000, micros % 1'000'000);
+  std::string text;
+  write_timestamp(time, [&](std::string_view part) { text += part; });
+  return text;
+}
+
+void write_log_line(Output& out, Nanos at, std::string_view interface, std::string_view frame) {
+  out.add('(');
+  write_timestamp(at, [&](std::string_view part) { out.add(part); });
+  out.add(") ");
+  out.add(interface);
+  out.add(' ');
+  out.add(frame);
+  out.add('\n');
 }
 
 Nanos end_of_frame(const record::Attempt& attempt, const vehicle::Vehicle& vehicle) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "record/events.hpp"
+#include "trace/output.hpp"
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::trace {
@@ -20,6 +21,8 @@ inline constexpr std::chrono::seconds kEpoch{1'000'000'000};
 
 // A vehicle time as Unix seconds, with the six decimals that can-utils insists on.
 std::string format_timestamp(Nanos time);
+// As `candump -L` writes it.
+void write_log_line(Output& out, Nanos at, std::string_view interface, std::string_view frame);
 
 // As in linux/can/error.h.
 struct ErrorFrame {

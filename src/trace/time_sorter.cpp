@@ -5,9 +5,6 @@
 namespace kestrel::trace {
 namespace {
 
-// Far longer than a frame with its error and overload frames.
-constexpr int kLongestAttemptBits = 5000;
-
 class AttemptFilter final : public record::Observer {
  public:
   AttemptFilter(const Window& window, Nanos bit_time,
@@ -64,23 +61,6 @@ void for_each_attempt(const record::Reader& run, const Window& window,
                       .attempts = !window.segment,
                       .from = window.from,
                       .to = window.to});
-}
-
-void TimeSorter::play(const record::Reader& run, const Window& window, const Describe& describe,
-                      const Write& write) {
-  const Nanos horizon = kLongestAttemptBits * window.rates(run).bit_time();
-  for_each_attempt(run, window, [&](const record::Attempt& attempt) {
-    describe(attempt, *this);
-    release(attempt.start - horizon, write);
-  });
-  release(kNever, write);
-}
-
-void TimeSorter::release(Nanos before, const Write& write) {
-  for (auto next = waiting_.begin(); next != waiting_.end() && next->first < before;
-       next = waiting_.erase(next)) {
-    write(next->first, next->second);
-  }
 }
 
 }  // namespace kestrel::trace

@@ -82,8 +82,11 @@ void TomlTable::wrong_type(std::string_view key, std::string_view wanted) const 
 }
 
 void TomlTable::allow_only(const std::vector<std::string_view>& keys) const {
+  const auto is_allowed = [&](std::string_view key) { return std::ranges::find(keys, key) != keys.end(); };
+  if (std::all_of(table_->begin(), table_->end(), [&](const auto& item) { return is_allowed(item.first); }))
+    return;
   for (const std::string& key : keys_in_file_order()) {
-    if (std::ranges::find(keys, key) != keys.end()) continue;
+    if (is_allowed(key)) continue;
     fail(key, fmt::format("unknown key {} in {}, which takes {}", toml_string(key), title_,
                           fmt::join(keys, ", ")));
   }
@@ -225,6 +228,9 @@ int class_named(const Vehicle& vehicle, const TomlTable& table, std::string_view
 }
 
 std::string toml_string(std::string_view text) {
+  // Nearly all are plain names, and a stream is slow to make.
+  const auto is_plain = [](char one) { return one >= ' ' && one <= '~' && one != '"' && one != '\\'; };
+  if (std::ranges::all_of(text, is_plain)) return fmt::format("\"{}\"", text);
   std::ostringstream out;
   out << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
   return out.str();

@@ -1,7 +1,9 @@
 #include "wire/notation.hpp"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 
 #include "vehicle/input_error.hpp"
@@ -107,19 +109,27 @@ can::Frame parse_frame(std::string_view text) { return Parser(text).parse(false)
 can::AnyFrame parse_any_frame(std::string_view text) { return Parser(text).parse(true); }
 
 std::string format_id(const can::Frame& frame) {
-  return frame.extended ? fmt::format("{:08X}", frame.id) : fmt::format("{:03X}", frame.id);
+  return frame.extended ? fmt::format(FMT_COMPILE("{:08X}"), frame.id)
+                        : fmt::format(FMT_COMPILE("{:03X}"), frame.id);
+}
+
+void append_hex(std::string& text, ByteSpan bytes) {
+  text.resize(text.size() + 2 * bytes.size());
+  boost::algorithm::hex(bytes.begin(), bytes.end(), text.end() - 2 * std::ssize(bytes));
 }
 
 std::string format_data(can::FrameView frame) {
-  return fmt::format("{:02X}", fmt::join(frame.payload(), ""));
+  std::string text;
+  append_hex(text, frame.payload());
+  return text;
 }
 
 std::string format_frame(can::FrameView frame) {
-  const std::string id = format_id(frame.bare());
-  if (frame.fd()) return fmt::format("{}##{}{}", id, frame.flags & ~can::kFdf, format_data(frame));
-  std::string text = id + '#' + format_data(frame);
+  std::string text = format_id(frame.bare()) + '#';
+  if (frame.fd()) text += '#' + fmt::to_string(frame.flags & ~can::kFdf);
+  append_hex(text, frame.payload());
   if (frame.remote) text += frame.dlc == 0 ? "R" : fmt::format("R{}", std::min<int>(frame.dlc, 8));
-  if (frame.dlc > 8) text += fmt::format("_{:X}", frame.dlc);
+  if (!frame.fd() && frame.dlc > 8) text += fmt::format("_{:X}", frame.dlc);
   return text;
 }
 

@@ -17,5 +17,6 @@ std::string format_frame(can::FrameView frame);
 // Three hex digits, or eight for an extended frame.
 std::string format_id(const can::Frame& frame);
 std::string format_data(can::FrameView frame);
+void append_hex(std::string& text, ByteSpan bytes);
 
 }  // namespace kestrel::wire

@@ -154,7 +154,8 @@ VIEW = {"ev": "view", "t": 0, "node": "fc-a", "life": 1, "pos": 0, "members": ["
         (VIEW | {"life": 2**32}, '"life" is too large'),
         (VIEW | {"members": [1]}, '"members" must be a list of names'),
         (VIEW | {"ev": "deliver"}, 'the field "stream" is missing'),
-        (VIEW | {"t": float("nan")}, "not JSON: parse error at line 1, column 21"),
+        (VIEW | {"t": float("nan")}, "not JSON: at column 21"),
+        (VIEW | {"pos": 2**64}, '"pos" is too large'),
         ([VIEW], "not a JSON object"),
     ],
 )
@@ -162,3 +163,10 @@ def test_a_bad_history_line_is_explained(kestrel, six, tmp_path, line, message):
     (tmp_path / "h.jsonl").write_text(f"{json.dumps(VIEW | {'pos': 0.0})}\n{json.dumps(line)}\n")
     error = kestrel("check", "--history", tmp_path / "h.jsonl", "--vehicle", six, status=2).stderr
     assert "h.jsonl:2: " in error and message in error
+
+
+@pytest.mark.parametrize("line", [b"[" * 1000, b"[" * 10**6, b'{"ev": "\xff"}', b'{"t": 1e999}'], ids=len)
+def test_a_history_line_that_is_no_json_is_refused(kestrel, six, tmp_path, line):
+    (tmp_path / "h.jsonl").write_bytes(json.dumps(VIEW).encode("utf-8-sig") + b"\r\n" + line)
+    error = kestrel("check", "--history", tmp_path / "h.jsonl", "--vehicle", six, status=2).stderr
+    assert "h.jsonl:2: not JSON" in error
