@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace kestrel::disk {
+namespace {
+
+// A short entry that has been read from a disk has zeros past its size.
+bool same(const Entry& one, const Entry& other) {
+  if (one.stream != other.stream || one.size != other.size) return false;
+  return one.is_long() ? std::ranges::equal(one.bytes(), other.bytes())
+                       : std::bit_cast<std::uint64_t>(one.data) == std::bit_cast<std::uint64_t>(other.data);
+}
+
+}  // namespace
 
 AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks) {
   for (const auto& medium : disks)
@@ -28,7 +38,8 @@ bool AgreedLog::Reader::fill() {
 std::optional<LoggedEntry> AgreedLog::next() {
   std::optional<LoggedEntry> found;
   for (Reader& reader : readers_) {
-    if (reader.fill() && (!found || reader.position < found->position)) {
+    if ((reader.taken != reader.ahead.size() || reader.fill()) &&
+        (!found || reader.position < found->position)) {
       found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt};
     }
   }
@@ -37,7 +48,7 @@ std::optional<LoggedEntry> AgreedLog::next() {
     if (reader.taken == reader.ahead.size() || reader.position != found->position) continue;
     const Entry& entry = reader.ahead[reader.taken++];
     ++reader.position;
-    if (entry.stream == found->entry.stream && std::ranges::equal(entry.bytes(), found->entry.bytes())) {
+    if (same(entry, found->entry)) {
       ++found->copies;
     } else {
       found->conflict = entry;

@@ -63,10 +63,12 @@ template <class Io>
 }  // namespace
 
 AttemptCodec::AttemptCodec(const vehicle::Vehicle& vehicle)
-    : bit_time_(vehicle.bit_time()),
-      stream_count_(vehicle.streams.size()),
-      all_nodes_(vehicle.all_nodes()),
-      last_by_id_(kIdSlots) {}
+    : bit_time_(vehicle.bit_time()), stream_count_(vehicle.streams.size()), all_nodes_(vehicle.all_nodes()) {}
+
+std::uint16_t AttemptCodec::add_guess() {
+  guesses_.emplace_back();
+  return static_cast<std::uint16_t>(guesses_.size());
+}
 
 template <class Io>
 void AttemptCodec::code_times(Io& io, Attempt& attempt, unsigned tag, Nanos last_length) {
@@ -122,17 +124,17 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
   unsigned tag = 0;
   if constexpr (Io::kWrites) {
     const Attempt& last = last_of(attempt.frame.id);
-    const Attempt& other = last_on_bus_.at(attempt.bus ^ 1U);
+    const OnBus& other = last_on_bus_.at(attempt.bus ^ 1U);
     tag = (attempt.bus != 0 ? kOnBusB : 0) | (same_label(attempt, last) ? 0 : kNewLabel) |
           (attempt.frame.data == last.frame.data ? 0 : kNewData) | (attempt.clean() ? 0 : kDisturbed) |
           ((attempt.end - attempt.start) % bit_time_ == Nanos{0} ? 0 : kOffGrid) |
-          (attempt.frame.id == other.frame.id && attempt.start == other.start ? kMirrored : 0) |
+          (attempt.frame.id == other.id && attempt.start == other.start ? kMirrored : 0) |
           (attempt.fd.flags != 0 ? kFd : 0);
   }
   io.plain(Column::tag, tag);
   attempt.bus = tag & kOnBusB;
   if ((tag & kMirrored) != 0) {
-    attempt.frame.id = last_on_bus_[attempt.bus ^ 1U].frame.id;
+    attempt.frame.id = last_on_bus_[attempt.bus ^ 1U].id;
     attempt.start = last_on_bus_[attempt.bus ^ 1U].start;
   } else {
     io.plain(Column::number, attempt.frame.id);
@@ -152,7 +154,8 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
   }
   if ((tag & kFd) != 0) code_fd(io, attempt, last);
   if ((tag & kDisturbed) != 0) code_disturbance(io, attempt);
-  last = last_on_bus_[attempt.bus] = attempt;
+  last = attempt;
+  last_on_bus_[attempt.bus] = {attempt.start, attempt.end, attempt.frame.id};
 }
 
 [[gnu::flatten]] void AttemptCodec::put(ColumnWriter& out, Attempt attempt) {
@@ -163,10 +166,8 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
   code(out, attempt);
 }
 
-Attempt AttemptCodec::get(ColumnReader& in) {
-  Attempt attempt;
-  code(in, attempt);
-  return attempt;
+[[gnu::flatten]] void AttemptCodec::get_all(ColumnReader& in, std::vector<Attempt>& attempts) {
+  for (attempts.clear(); !in.empty();) code(in, attempts.emplace_back());
 }
 
 }  // namespace kestrel::record

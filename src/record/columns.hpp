@@ -135,6 +135,11 @@ class ColumnReader {
 
   std::uint64_t word(Column column) {
     ByteSpan& rest = columns_[static_cast<std::size_t>(column)];
+    if (rest.empty() || rest.front() >= 0x80) return long_word(rest);
+    return std::exchange(rest, rest.subspan(1)).front();
+  }
+
+  [[gnu::noinline]] static std::uint64_t long_word(ByteSpan& rest) {
     std::uint64_t value = 0;
     for (int shift = 0; shift < 64 && !rest.empty(); shift += 7) {
       const std::uint64_t byte = rest.front();

@@ -202,8 +202,7 @@ void Playback::pass_on(const ChunkHeader& header) {
   const vehicle::Vehicle& vehicle = reader_.info().vehicle;
   if ((header.kind == ChunkKind::attempts || header.kind == ChunkKind::boot) && selection_.attempts) {
     ColumnReader columns(chunks_->columns());
-    AttemptCodec codec(vehicle);
-    for (attempts_.clear(); !columns.empty();) attempts_.push_back(codec.get(columns));
+    AttemptCodec(vehicle).get_all(columns, attempts_);
     header.kind == ChunkKind::boot ? observer_.on_boot(attempts_) : observer_.on_attempts(attempts_);
   } else if (header.kind == ChunkKind::history) {
     if (selection_.history) {

@@ -137,15 +137,30 @@ BlockDigests::Discrepancy BlockDigests::locate(Position first, Position end,
   return {1, exact ? first + *offset : first, exact};
 }
 
-void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
-  if (!holds(position) || !insert(found_, position)) return;
-  const std::uint64_t hash = entry.hash_at(position);
+bool BlockDigests::begin_stride(Position position) {
+  stride_.end = stride_.next;
+  if (!holds(position) || !insert(found_, position)) return false;
+  const auto later = found_.upper_bound(position);
   const auto block = blocks_.find(position / kBlock);
-  if (block != blocks_.end() && block->second.hashes[position % kBlock] != 0) {
-    if (block->second.hashes[position % kBlock] != hash && changed_.count++ == 0) changed_.first = position;
+  const auto sum = sums_.find(span_of(position));
+  stride_.next = position;
+  stride_.end = std::min({(position / kBlock + 1) * kBlock, std::prev(held_.upper_bound(position))->second,
+                          position < log_from_ ? log_from_ : ~Position{0}});
+  stride_.found_to = &std::prev(later)->second;
+  stride_.block = block != blocks_.end() ? &block->second : nullptr;
+  stride_.sum = sum != sums_.end() ? &sum->second : nullptr;
+  return true;
+}
+
+void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
+  if ((position != stride_.next || position == stride_.end) && !begin_stride(position)) return;
+  *stride_.found_to = ++stride_.next;
+  const std::uint64_t hash = entry.hash_at(position);
+  if (const std::uint64_t known = stride_.block != nullptr ? stride_.block->hashes[position % kBlock] : 0) {
+    if (known != hash && changed_.count++ == 0) changed_.first = position;
     return;
   }
-  Sum& sum = sums_.at(span_of(position));
+  Sum& sum = *stride_.sum;
   sum.plain -= hash;
   sum.weighted -= hash * position;
   ++sum.found;

@@ -44,7 +44,7 @@ class BlockDigests {
   // Entries of the log of which changed() can say nothing, since the log has only a part of their span.
   [[nodiscard]] std::uint64_t uncompared() const;
 
-  KESTREL_SAVED_EXCEPT((widens_, found_, changed_), span_, log_from_, held_, blocks_, due_, sums_);
+  KESTREL_SAVED_EXCEPT((widens_, found_, changed_, stride_), span_, log_from_, held_, blocks_, due_, sums_);
 
  private:
   using Runs = std::map<record::Position, record::Position>;  // first to one past the last
@@ -67,6 +67,25 @@ class BlockDigests {
     KESTREL_SAVED_EXCEPT((found), plain, weighted, count);
   };
 
+  // Positions that compare() may take in turn without a search. A copy starts without one.
+  struct Stride {
+    Stride() = default;
+    Stride(const Stride& /*other*/) {}
+    // NOLINTNEXTLINE(bugprone-unhandled-self-assignment): it copies nothing
+    Stride& operator=(const Stride& /*other*/) {
+      next = end;
+      return *this;
+    }
+
+    record::Position next = 0;
+    record::Position end = 0;
+    record::Position* found_to = nullptr;
+    const Block* block = nullptr;
+    Sum* sum = nullptr;
+  };
+
+  // False if there is nothing to compare there.
+  bool begin_stride(record::Position position);
   static bool insert(Runs& runs, record::Position position);
   [[nodiscard]] record::Position span_of(record::Position position) const;
   [[nodiscard]] Discrepancy locate(record::Position first, record::Position end,
@@ -83,6 +102,7 @@ class BlockDigests {
   std::deque<record::Position> due_;          // in the order that they became so
   std::map<record::Position, Sum> sums_;      // by the start of the span
   Discrepancy changed_;                       // in the blocks
+  Stride stride_;
 };
 
 }  // namespace kestrel::verify

@@ -21,7 +21,7 @@ void Timeline::end_grace(NodeId node, Nanos at) {
 
 // Changes at the very instant `from` count too: the history does not say which came first.
 Conditions Timeline::combine(Nanos from, Nanos to) const {
-  auto step = std::ranges::lower_bound(steps_.begin() + 1, steps_.end(), from, {}, &Step::since) - 1;
+  auto step = step_at(from - Nanos{1});
   Conditions held = step->conditions;
   for (++step; step != steps_.end() && step->since <= to; ++step) {
     held.correct &= step->conditions.correct;

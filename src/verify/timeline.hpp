@@ -83,7 +83,13 @@ class Timeline {
   };
 
   [[nodiscard]] std::deque<Step>::const_iterator step_at(Nanos at) const {
-    return std::ranges::upper_bound(steps_.begin() + 1, steps_.end(), at, {}, &Step::since) - 1;
+    // Nearly every question is about the last few steps.
+    constexpr int kLatest = 8;
+    auto step = std::prev(steps_.end());
+    for (int tried = 0; tried < kLatest; ++tried, --step) {
+      if (step->since <= at || step == steps_.begin()) return step;
+    }
+    return std::ranges::upper_bound(steps_.begin() + 1, step + 1, at, {}, &Step::since) - 1;
   }
   [[nodiscard]] Conditions combine(Nanos from, Nanos to) const;
 
