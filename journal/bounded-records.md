@@ -60,6 +60,8 @@ Five tables had a row for every restart, and each now forgets what can no longer
 With a node cut off for good, that grew without end, and every sweep read it all. A stalled node can hold only what was under way as it stalled, so the checker now keeps a minute on each side of that.
 `ManyRestarts.LeaveNothingBehindUnderARetentionLimit` and `LongStall.MayEndWithAMessageThatTheOthersLostHoursAgo` test the two sides.
 
+A resume also grew with the number of earlier resumes, since the outline kept each one's vehicle and identifiers. The 150th took 0.85 s of processor time, and takes 0.22 s now that an info leaves out what the next one repeats. About 2 kB is still added by each.
+
 ## Counters
 
 An era outgrows its 2³⁰ positions in two days, the log's length passes 2³² in a week, and a message number wraps in 17 days. `tests/campaign/wraps_test.cpp` starts all three just short of that, with a year on each node's clock, and aims six faults at eight instants around the crossing.

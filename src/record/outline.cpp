@@ -5,10 +5,42 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "record/run_json.hpp"
 
 namespace kestrel::record {
+namespace {
+
+// These are most of an info. To keep them for each resume would make every later one slower.
+constexpr std::array kRepeatedFields{"vehicle", "identifiers"};
+
+std::string without_repeats(std::string_view info, std::string_view next) {
+  auto fields = nlohmann::json::parse(info);
+  const auto later = nlohmann::json::parse(next);
+  for (const char* key : kRepeatedFields) {
+    if (fields.contains(key) && later.contains(key) && fields[key] == later[key]) fields[key] = nullptr;
+  }
+  const Lineage lineage = fields.value("lineage", Lineage{});
+  if (const Lineage longer = later.at("lineage"); std::ranges::mismatch(lineage, longer).in1 == lineage.end())
+    fields["lineage"] = lineage.size();
+  return fields.dump();
+}
+
+nlohmann::json with_repeats(std::string_view info, const nlohmann::json& next) {
+  auto fields = nlohmann::json::parse(info);
+  for (const char* key : kRepeatedFields) {
+    if (fields.contains(key) && fields[key].is_null()) fields[key] = next.at(key);
+  }
+  if (fields.contains("lineage") && fields["lineage"].is_number()) {
+    Lineage lineage = next.at("lineage");
+    lineage.resize(std::min(lineage.size(), fields["lineage"].get<std::size_t>()));
+    fields["lineage"] = lineage;
+  }
+  return fields;
+}
+
+}  // namespace
 
 std::filesystem::path volume_file(const std::filesystem::path& directory, Volume volume) {
   return directory / kVolumeFolder / fmt::format("{:08}.kr", volume);
@@ -80,9 +112,21 @@ void Outline::add_info(Nanos to, std::string_view text) {
                    info.program_failures, lineage.size(), info.vehicle.urgent_deadline()});
 
   const Nanos from = starts.empty() ? Nanos{0} : starts.back().to;
+  if (!amends && lineage_is_latest && !starts.empty())
+    starts.back().info = without_repeats(starts.back().info, text);
   if (!amends || !starts.back().end.empty()) starts.push_back({{}, {}, from, from});
   starts.back().info = text;
   starts.back().to = std::max(starts.back().to, to);
+}
+
+std::vector<RunInfo> Outline::infos() const {
+  std::vector<RunInfo> all(starts.size());
+  nlohmann::json fields;
+  for (std::size_t index = starts.size(); index-- > 0;) {
+    fields = with_repeats(starts[index].info, fields);
+    all[index] = parse_run_info(fields.dump());
+  }
+  return all;
 }
 
 void Outline::drop(const Gap& gap) {

@@ -18,8 +18,9 @@ std::set<Volume> volumes_in(const std::filesystem::path& directory);
 
 // One start or resume of the run.
 struct Start {
-  std::string info;  // its RunInfo as last amended, in JSON
-  std::string end;   // likewise its RunEnd, or empty
+  // Its RunInfo as last amended, in JSON. Unless it is the last, that lacks what the next one repeats.
+  std::string info;
+  std::string end;  // its RunEnd in JSON, or empty
   Nanos from{};
   Nanos to{};
 
@@ -30,6 +31,9 @@ struct Outline {
   // Takes note of the next chunk. `text` is its first column, if needs_text().
   void add(ChunkKind kind, Nanos to, std::string_view text);
   static bool needs_text(ChunkKind kind);
+
+  // Of each start.
+  [[nodiscard]] std::vector<RunInfo> infos() const;
 
   // It lies past all that have been dropped before.
   void drop(const Gap& gap);

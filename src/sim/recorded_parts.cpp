@@ -22,8 +22,9 @@ std::vector<PartChunks> chunks_by_part(const std::filesystem::path& folder) {
   std::vector<PartChunks> parts;
   const record::Reader reader(folder);
   static_cast<void>(reader.extent());  // refuses a damaged record
+  const std::vector<record::RunInfo> infos = reader.outline().infos();
   for (const record::Start& start : reader.outline().starts) {
-    parts.push_back({record::parse_run_info(start.info), {}, start.from, start.to});
+    parts.push_back({infos[parts.size()], {}, start.from, start.to});
     if (!start.end.empty()) parts.back().end = record::parse_run_end(start.end);
   }
   return parts;

@@ -138,3 +138,16 @@ def test_a_paced_fleet_says_which_vehicle_fell_behind(kestrel, binary, root, tmp
     assert summary["worst_lag_us"] >= summary["runs"][1]["worst_lag_us"] >= 400_000
     assert summary["lagging"] >= 1 and "worst_lag_us" in summary["runs"][0]
     assert "worst lag, ms" in run.output() and "could not keep up" in run.output()
+
+
+def test_a_resume_adds_little_to_what_every_later_one_must_read(kestrel, six, tmp_path):
+    """That is the outline, the record's first chunk. A replay still needs each part's own vehicle."""
+    run, larger, sizes = tmp_path / "run", tmp_path / "larger.toml", []
+    larger.write_text(six.read_text() + '\n[[node]]\nname = "added"\n')
+    for vehicle in six, six, larger, larger, larger:
+        resume = ["--resume"] if sizes else []
+        kestrel("run", vehicle, "--duration", 1.3, "--in-process", "--keep", 1, "--out", run, *resume)
+        sizes += struct.unpack_from("<I", (run / "record.kr").read_bytes(), 40)
+    assert 0 < sizes[4] - sizes[3] < 3000 < sizes[0] / 5
+    kestrel("replay", run, "--in-process", "--out", tmp_path / "again")
+    kestrel("diff", run, tmp_path / "again")
