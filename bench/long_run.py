@@ -29,16 +29,21 @@ def megabytes_in(*places: Path) -> float:
     return sum(file.stat().st_size for file in files) / 1e6
 
 
+def resident_megabytes(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
 def measure(binary: Path, vehicle: Path, out: Path, duration: float, options: list[str]) -> dict[str, float]:
     run = [binary, "run", vehicle, SCENARIO, "--keep", KEEP_S, "--out", out, *options, "--duration"]
     process = subprocess.Popen(
         list(map(str, [*run, duration])), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     )
-    answers = []
+    answers, resident = [], []
     while not (ended := os.wait4(process.pid, os.WNOHANG))[0]:
         time.sleep(1)
         try:
             answers.append(seconds_for(binary, "status", out))
+            resident.append(resident_megabytes(process.pid))
         except ChildProcessError:
             pass  # it has just ended
     summary = json.loads((out / "summary.json").read_text())
@@ -48,6 +53,7 @@ def measure(binary: Path, vehicle: Path, out: Path, duration: float, options: li
         "restarts of the group": summary["group_restarts"],
         "breaches": summary["violations"],
         "times real time": duration / summary["wall_s"],
+        "memory near the end, MB": statistics.median(resident[-15:]),
         "peak memory, MB": ended[2].ru_maxrss * 1024 / 1e6,
         "record, MB": megabytes_in(out / "record.kr", out / "record.d"),
         "disks, MB": megabytes_in(out / "disks"),

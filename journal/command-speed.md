@@ -26,7 +26,8 @@ These are single runs on a busy machine, in processor seconds, so small differen
 | Plain names skip the TOML writer's stream, and a table's keys are sorted only to report a wrong one. | `import` of those signals | 0.36 | 0.24 |
 | The log is compared in strides, and the record's codec keeps guesses only for identifiers in use. | `check`, in millions of instructions | 2,065 | 1,893 |
 | The checker's timeline is searched from its end. | the same | 1,893 | 1,846 |
-| | `check` of the crosswise run | 2.18 | 1.73 |
+| | `check` of the crosswise run, in seconds | 2.18 | 1.73 |
+| A reader of a disk tries the next block first, and keeps the indexes that it made on opening. | `check`, in millions of instructions | 1,846 | 1,731 |
 
 RapidJSON was chosen over simdjson, which is faster, because it is only headers. A shared library would be loaded by every node's process. It is a second library for JSON, so one class hides it.
 

@@ -15,7 +15,26 @@ std::vector<std::string> names_in(const std::string& list) {
   return names;
 }
 
+// As CBOR, generously.
+std::size_t bytes_for(const nlohmann::json& tree) {
+  constexpr std::size_t kLongestHead = 9;
+  std::size_t bytes = kLongestHead + (tree.is_binary() ? tree.get_binary().size() : 0);
+  if (tree.is_string()) bytes += tree.get_ref<const std::string&>().size();
+  if (!tree.is_structured()) return bytes;
+  for (const nlohmann::json& part : tree) bytes += bytes_for(part);
+  return bytes;
+}
+
 }  // namespace
+
+// A checkpoint is the peak of a run's memory. A buffer that grew by doubling would make that higher, and
+// uneven.
+std::vector<std::uint8_t> StateSaver::packed(const Json& tree) {
+  std::vector<std::uint8_t> bytes;
+  bytes.reserve(bytes_for(tree));
+  Json::to_cbor(tree, bytes);
+  return bytes;
+}
 
 std::size_t StateSaver::number_of(const char* names) {
   const std::size_t number = std::ranges::find(lists_, names) - lists_.begin();
@@ -26,7 +45,7 @@ std::size_t StateSaver::number_of(const char* names) {
 std::vector<std::uint8_t> StateSaver::bytes(Json root) const {
   Json all{{"names", lists_}};
   all["root"] = std::move(root);
-  return Json::to_cbor(all);
+  return packed(all);
 }
 
 StateLoader::StateLoader(ByteSpan bytes) : stored_(Json::from_cbor(bytes.begin(), bytes.end())) {}

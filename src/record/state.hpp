@@ -53,7 +53,7 @@ class StateSaver {
       items.reserve(value.size());
       for (const auto& item : value) items.push_back(save(item));
       if (items.size() < kPackedFrom) return items;
-      return Json::binary(Json::to_cbor(std::move(items)));
+      return Json::binary(packed(std::move(items)));
     } else {
       Json members;
       auto visit = [&](const char* names, const auto&... each) { members = row(number_of(names), each...); };
@@ -76,6 +76,7 @@ class StateSaver {
     (items.push_back(save(values)), ...);
     return items;
   }
+  static std::vector<std::uint8_t> packed(const Json& tree);
   std::size_t number_of(const char* names);
 
   std::vector<const char*> lists_;
