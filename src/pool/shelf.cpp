@@ -102,8 +102,10 @@ std::string ShelfKeeper::answer(const Json& request) const {
   if (request.contains("clear")) return std::to_string(on_shelf ? fs::remove_all(folder) : 0);
   Json sizes = Json::object();
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    if (std::error_code gone; entry.is_regular_file(gone))
-      sizes[entry.path().lexically_relative(folder).string()] = entry.file_size(gone);
+    const std::string name = entry.path().lexically_relative(folder);
+    std::error_code gone;
+    if (entry.is_regular_file(gone)) sizes[name] = entry.file_size(gone);
+    if (entry.is_directory(gone) && fs::is_empty(entry, gone)) sizes[name + '/'] = 0;
   }
   return cbor_of(sizes);
 }
@@ -147,6 +149,7 @@ void fetch_file(Connection& connection, const RemoteFolder& from, const std::str
                 const fs::path& to_folder) {
   const fs::path copy = beneath(to_folder, file);
   fs::create_directories(copy.parent_path());
+  if (file.ends_with('/')) return;
   std::ofstream output(copy, std::ios::binary);
   read_file(connection, from, file, 0, [&](std::string_view piece) {
     if (!output.write(piece.data(), std::ssize(piece)).flush())

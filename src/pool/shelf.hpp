@@ -50,7 +50,8 @@ class ShelfSweeper {
   std::set<std::string> wanted_;
 };
 
-// These throw Unavailable. The first gives the files' sizes, by their paths from the folder.
+// These throw Unavailable. The first gives the files' sizes, by their paths from the folder. An empty folder
+// counts as a file whose path ends with a slash.
 std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from);
 // Passes on the file's bytes from `offset` to its end, piece by piece.
 void read_file(Connection& connection, const RemoteFolder& from, const std::string& file,

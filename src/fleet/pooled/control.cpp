@@ -243,7 +243,7 @@ void Control::copy_run(const pool::RemoteFolder& from, const fs::path& to) const
   fs::remove_all(to);
   pool::fetch_file(client_->connection(), from, std::string(record::kRecordFile), to);
   for (const auto& [file, bytes] : pool::list_files(client_->connection(), from)) {
-    if (file != record::kRecordFile && !file.starts_with("pids.json"))
+    if (file != record::kRecordFile && file != "pids.json" && file != "pids.json.new")
       pool::fetch_file(client_->connection(), from, file, to);
   }
 }

@@ -90,7 +90,8 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
   if (is_new) {
     const std::map<std::string, std::uint64_t> files = pool::list_files(control_.connection(), from);
     for (const auto& [file, bytes] : files) {
-      if (file.starts_with(record::kVolumeFolder) && size_of(folder_ / file) < bytes) append(from, file);
+      if (bytes != 0 && file.starts_with(record::kVolumeFolder) && size_of(folder_ / file) < bytes)
+        append(from, file);
     }
     // Those that --keep has dropped.
     for (const record::Volume volume : record::volumes_in(folder_)) {

@@ -153,6 +153,8 @@ EarlierRun::EarlierRun(pool::Connection& connection, const pool::Workplace& plac
   };
   unchanged_ = std::async(std::launch::async, [this, fetch, stamp = std::move(stamp)] {
     while (wanted_ && !pool::attempt(fetch)) std::this_thread::sleep_for(200ms);
+    // Or it would pass for that of a flight which died before it began.
+    fs::remove(folder / "summary.json");
     return stamp_of(folder) == stamp;
   });
 }

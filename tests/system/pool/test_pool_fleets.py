@@ -443,15 +443,16 @@ def test_a_resume_leaves_the_folder_that_one_machine_would(make_pool, six, tmp_p
     second = "fleet", "changed.toml", "--vehicles", 3, "--duration", 0.3, "--resume"
     for out in "alone", "pooled":
         assert pool.kestrel(*first, "--out", out).returncode == 0
-    notes = tmp_path / "pooled/vehicle-002/notes"
+    notes = tmp_path / "pooled/vehicle-002/pids.json.old"
     notes.symlink_to(tmp_path)
     assert "is a symbolic link" in pool.kestrel(*second, "--pool", "--out", "pooled").stderr
-    notes.unlink(), notes.touch(0o600)
+    notes.unlink(), notes.touch(0o600), notes.with_name("plots").mkdir()
     assert pool.kestrel(*second, "--out", "alone").returncode == 0
     pool.submit(*second, "--out", "pooled").wait(0)
     alone, pooled = tmp_path / "alone", tmp_path / "pooled"
     assert without_wall_times(summary_of(pooled)) == without_wall_times(summary_of(alone))
     assert sorted(os.listdir(pooled)) == sorted(os.listdir(alone)) and notes.stat().st_mode & 0o777 == 0o600
+    assert notes.with_name("plots").is_dir()
     for vehicle in "vehicle-001", "vehicle-002", "vehicle-003":
         assert pool.kestrel("diff", alone / vehicle, pooled / vehicle).returncode == 0
         assert pool.kestrel("check", pooled / vehicle).returncode == 0
@@ -473,6 +474,7 @@ def test_a_resume_outlives_its_machine_its_command_and_a_cancellation(make_pool,
     fleet.slow.touch()
     fleet.command = pool.submit(*resume, name="second")
     fleet.await_checkpoint(0.1)
+    assert not list(machine.folder.glob("jobs/*/scratch/*/summary.json")), "it could pass for this part's"
     fleet.inject(1, "crash", "node=b", "restart_after_ms=100")
     assert pool.kestrel("pool", "cancel", re.search(r"job (\w+)", fleet.command.output())[1]).returncode == 0
     fleet.command.wait(2)
