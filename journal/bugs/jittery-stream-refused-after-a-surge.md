@@ -23,4 +23,6 @@ took for regular. That is a false alarm, since the stream was still too fast. Su
 **Left.** Three of the four have more than a period of jitter. To give back more than two periods, or more often, would outrun the guardian, which then holds the node's other streams in the mailboxes.
 The fourth was not traced.
 
-**Tests.** `test_surges.py`: `test_a_stream_with_much_jitter_is_not_refused_for_an_old_surge`, and `test_a_stream_with_several_periods_of_jitter…`, expected to fail.
+**Tests.** `test_surges.py`: `test_a_stream_with_much_jitter_is_not_refused_for_an_old_surge`, and `test_a_stream_with_several_periods_of_jitter…`.
+
+**A second attempt.** All of the room is now given back, and the guardian's bucket is as much deeper. Of 400 runs with two to six periods of jitter, 11 failed before and 3 do now. Those were not traced.

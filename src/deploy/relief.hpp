@@ -7,10 +7,9 @@
 
 namespace kestrel::deploy {
 
-// No more than the stream's guardian has room for.
 inline Nanos relief_of(const vehicle::Stream& stream) {
   const bool drains_in_time = stream.jitter <= protocol::core::kAfterSurge / 200;
-  return drains_in_time ? Nanos{0} : std::min(stream.jitter, 2 * stream.min_gap.value_or(stream.period));
+  return drains_in_time ? Nanos{0} : stream.jitter;
 }
 
 }  // namespace kestrel::deploy

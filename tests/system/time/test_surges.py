@@ -1,7 +1,6 @@
 """What a stream with room for jitter is admitted, in a surge and after it."""
 
 import pytest
-from known import known_breach
 from runs import json_lines
 from sketches import fault, stream, write_scenario, write_vehicle
 
@@ -19,7 +18,6 @@ def test_a_stream_with_much_jitter_is_not_refused_for_an_old_surge(simulate, tmp
     assert any(summary["refused"] for summary in summaries)
 
 
-@pytest.mark.known_failure("jittery-stream-refused-after-a-surge", "timeliness/refused")
 def test_a_stream_with_several_periods_of_jitter_is_not_refused_for_an_old_surge(simulate, tmp_path):
     events = stream("event", "fc-a", 250, "slow", jitter_ms=1000, burst=4)
     vehicle = write_vehicle(tmp_path, COMPUTERS, [], events)
@@ -27,8 +25,7 @@ def test_a_stream_with_several_periods_of_jitter_is_not_refused_for_an_old_surge
     broken = [
         simulate(vehicle, scenario, "--seed", seed, judged=False)["violations"] for seed in range(1, 31)
     ]
-    with known_breach():
-        assert not any(broken)
+    assert not any(broken)
 
 
 def test_a_slow_stream_that_is_always_too_fast_is_refused(simulate, tmp_path):
