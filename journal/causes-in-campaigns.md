@@ -43,3 +43,5 @@ That cures `burst-after-a-cut-and-a-pause` on 4 of 4 failing seeds, and `carry-a
 - **An exclusion after a babble without a guardian.** A cable is cut with nodes on both sides, so none can tell that it has missed frames. A babbler then holds the bus for over 20 ms.
   No frame can tell the smaller side before its excuse has run out, and it cannot stay, since its log differs. These were 3 of 51.
 - **A removal whose 20 ms have nearly run out** when a further fault costs the quorum. A founding needs at least one sync.
+
+A computer that has itself been paused or has babbled does know that it may have missed frames, so it now steps out under a jam even if it is among the first majority.

@@ -107,3 +107,17 @@ With the third tester's tool on fresh seeds and five vehicles, 0 of 1,595 misrea
 
 The new vetoes moved two stored inputs for the worse. `inquiries-starve-the-refill` has 27 needless `unknown`s on its own seed, where it had 5. Over 40 seeds, 32 have some, against 33 before.
 A plan that is past Durability's limit, with the first computer flapping, now keeps its data on its own seed, but has a late rejoin. Both are chance: of 20 seeds, 17 lose data and 8 rejoin late, against 18 and 5 before. Of 800 relentless seeds, an earlier form of the change failed 24, against 23.
+
+## A fourth tester
+
+This one (a model too) drew vehicles with up to nine computers, and turned any frame into data. It had 26 of 704 delivered, with no second fault.
+
+| cause | cure |
+| --- | --- |
+| With five computers or more, spare vouches outrank the vetoes, and the readers' wait ran out meanwhile. | A vouch prolongs the wait, as urgent data did. A node that disowns a frame also objects. |
+| A beat or a page was read as data. Nobody with a right log had sent a message, so nobody objected. | Every member objects to another log. That removes a condition, and the worst case is the same one frame. |
+| A deadline ended the wait before more than f had vetoed. | A computer that vouches for another log counts among those. Vetoes now rank from the first node after the computers, so the first one is news. |
+
+Counting the computers without changing the ranks left 23 of 2,832 fresh aims, 21 of them on `sporadic` and `loop-rates`, which put their vouches off to save the bus. The ranks cured all of those but one, and then none of 2,306 more was delivered.
+We did not let the wait outlast a deadline: any node that misses a frame objects, so that would cost deadlines within the bound. Nor did we give objections f + 1 identifiers, which would count the dissenters sooner, and add 0.1 ms to attitude's worst case.
+Of 10,000 campaign seeds from 1400000000, 137 fail both before and after the first two cures and the count, with 4 cured and 4 new.

@@ -1,4 +1,4 @@
-"""Flips turn a data frame, at most computers, into the frame that another stream is going to send next."""
+"""Flips turn a frame, at most computers, into the frame that another stream is going to send next."""
 
 import subprocess
 from itertools import islice
@@ -16,20 +16,35 @@ WRONG = {"agreement/not-submitted", "no_silent_failure/refused-delivered"}
 class Frame(NamedTuple):
     start_us: float
     sender: str
-    stream: str
+    stream: str | None
     bits: str
 
 
-def data_frames(binary, trace):
-    rows = [row for row in map(str.split, trace.splitlines()) if row[2:5:2] == ["a", "data"]]
+def frames_of(binary, trace):
+    rows = [row for row in map(str.split, trace.splitlines()) if row[2:3] == ["a"] and "#" in row[3]]
     rows = [row for row in rows if float(row[0]) > 30_000]
     wires = subprocess.check_output([binary, "frame", *(row[3] for row in rows)], text=True).split()
-    return [Frame(float(row[0]), row[5], row[6], bits) for row, bits in zip(rows, wires, strict=True)]
+    return [
+        Frame(float(row[0]), row[5], row[6] if row[4] == "data" else None, bits)
+        for row, bits in zip(rows, wires, strict=True)
+    ]
 
 
-def misreadings(frames, same_sender, goes_on):
+def is_data(sent, later):
+    return sent.stream is not None
+
+
+def is_control(sent, later):
+    return sent.stream is None
+
+
+def goes_on(sent, later):
+    return is_data(sent, later) and sent.stream in [frame.stream for frame in later]
+
+
+def misreadings(frames, same_sender, chosen):
     for index, sent in enumerate(frames):
-        if goes_on and sent.stream not in [frame.stream for frame in frames[index + 1 : index + 8]]:
+        if not chosen(sent, frames[index + 1 : index + 8]):
             continue
         next_of = {frame.stream: frame for frame in reversed(frames[index:])}
         del next_of[sent.stream]
@@ -48,9 +63,9 @@ def first_delivered(kestrel, binary, root, tmp_path):
         files = root / f"vehicles/{vehicle}.toml", scenario
         return kestrel("run", *files, "--in-process", "--out", tmp_path / "run", *options, status=None)
 
-    def aim(vehicle, readers, same_sender, count, goes_on=False):
-        frames = data_frames(binary, run(vehicle, [], "--trace").stdout)
-        aims = list(islice(misreadings(frames, same_sender, goes_on), count))
+    def aim(vehicle, readers, same_sender, count, chosen=is_data):
+        frames = frames_of(binary, run(vehicle, [], "--trace").stdout)
+        aims = list(islice(misreadings(frames, same_sender, chosen), count))
         assert aims
         for sent, read in aims:
             flip = {"kind": "flip", "at_ms": (sent.start_us - 1) / 1000, "bus": "both"}
@@ -75,8 +90,16 @@ def test_nor_is_one_that_the_other_streams_node_reads_rightly(first_delivered):
 
 
 def test_nor_one_whose_stream_goes_on_with_frames_that_are_void(first_delivered):
-    assert not first_delivered("nodes-3", COMPUTERS, True, 40, goes_on=True)
+    assert not first_delivered("nodes-3", COMPUTERS, True, 40, goes_on)
 
 
 def test_nor_one_whose_veto_waits_behind_forty_others(first_delivered):
     assert not first_delivered("hot-senders", COMPUTERS, False, 30)
+
+
+def test_nor_a_frame_that_carried_no_message(first_delivered):
+    assert not first_delivered("kestrel-9", NODES[:3], False, 30, is_control)
+
+
+def test_nor_one_whose_round_has_little_time_left(first_delivered):
+    assert not first_delivered("sporadic", COMPUTERS[:2] + ["computer-5"], False, 30)

@@ -29,6 +29,7 @@ constexpr Format format_of(Kind kind, const can::Frame& frame) {
 // `use` is that of its identifier.
 inline Decoded decode(const Plan& plan, IdUse use, const can::Frame& frame) {
   if (use.kind == Kind::data) return {use, Format::data, stream_of(plan, use, frame)};
+  if (use.kind == Kind::veto) use.owner = plan.vetoer(use.owner);
   return {use, format_of(use.kind, frame)};
 }
 KESTREL_ONCE inline Decoded decode(const Plan& plan, const can::Frame& frame) {
