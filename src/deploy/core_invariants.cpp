@@ -46,9 +46,9 @@ void CoreInvariants::check(const State& now, Seen& seen) {
 }
 
 void CoreInvariants::note_held(const State& now, Length from) {
-  Log* log = &logs_[now.chain.digest(from)];
+  Log* log = &prefix(now, from);
   for (Length length = from + 1; length <= now.chain.length(); ++length) {
-    Log* const shorter = std::exchange(log, &logs_[now.chain.digest(length)]);
+    Log* const shorter = std::exchange(log, &prefix(now, length));
     log->shorter = shorter;
   }
   if (!now.votes) return;
@@ -58,14 +58,14 @@ void CoreInvariants::note_held(const State& now, Length from) {
 
 void CoreInvariants::check_confirmed(const State& now, Length from) {
   const Chain& chain = now.chain;
-  Log& log = logs_[chain.digest(chain.confirmed())];
+  Log& log = prefix(now, chain.confirmed());
   if (log.checked) return;
   log.checked = from < chain.confirmed();
   require(2 * std::popcount(log.voters) > std::popcount(computers_), now.node,
           "a majority of the computers has held each confirmed log, with a vote");
   for (Length length = from; length < chain.confirmed(); ++length) {
     const std::uint64_t next = chain.digest(length + 1);
-    const std::uint64_t known = std::exchange(logs_[chain.digest(length)].next, next);
+    const std::uint64_t known = std::exchange(prefix(now, length).next, next);
     require(known == 0 || known == next, now.node, "a confirmed log goes on in only one way");
   }
 }
