@@ -98,7 +98,7 @@ def test_nor_one_whose_veto_waits_behind_forty_others(first_delivered):
 
 
 def test_nor_a_frame_that_carried_no_message(first_delivered):
-    assert not first_delivered("kestrel-9", NODES[:3], False, 30, is_control)
+    assert not first_delivered("nodes-3", COMPUTERS, True, 20, is_control)
 
 
 def test_nor_one_whose_round_has_little_time_left(first_delivered):
