@@ -5,13 +5,13 @@
 // idle, which shows that every adapter is empty.
 #pragma once
 
-#include "protocol/core/plan.hpp"
+#include "protocol/core/planned.hpp"
 
 namespace kestrel::protocol::core {
 
-class Congestion {
+class Congestion : Planned {
  public:
-  explicit Congestion(const Plan& plan) : plan_(plan) {}
+  explicit Congestion(const Plan& plan) : Planned(plan) {}
 
   // From the start of a busy stretch until the adapters are empty, unless somebody babbles.
   static constexpr Nanos longest(const Plan& plan) {
@@ -32,7 +32,6 @@ class Congestion {
  private:
   [[nodiscard]] Nanos idle_at() const { return last_ + plan_.timing.idle; }
 
-  const Plan& plan_;
   Nanos began_ = kLongAgo;
   Nanos last_ = kLongAgo;
 };
