@@ -66,6 +66,7 @@ enum class Format : std::uint8_t {
   hello,             // I have no vote
   founding,          // this era has begun
   plea,              // I need a snapshot
+  knock,             // my adapter was bus-off, and others may still be
   banner,            // this is the group's plan. It goes at a low rank.
   blank_notice,      // I have started with a blank disk
   anchor,            // a snapshot of this instant follows
@@ -218,6 +219,7 @@ inline constexpr auto kFormats = [] {
     {Format::hello,            8,       19, passes},
     {Format::founding,         7,       16, passes, "founding"},
     {Format::plea,             0,       0,  passes},
+    {Format::knock,            1,       0,  passes, "knock"},
     {Format::banner,           3,       16, passes, "banner"},
     {Format::blank_notice,     8,       48, passes},
     {Format::anchor,           3,       16, passes},
