@@ -35,6 +35,10 @@ Nanos Stall::at_the_latest(Nanos stuck) const {
          (state() == State::carrying ? kStallsForACarry * timing.stall : call_gap(timing));
 }
 
+Nanos Stall::carry_by(Nanos stood_at) const {
+  return std::min(questioned_at_ + 2 * plan_.timing.hello, stood_at + kStallsForACarry * plan_.timing.stall);
+}
+
 Nanos Stall::after_last_call(Nanos stuck) const {
   if (!is_doubted()) return kNever;
   return std::min(std::max(doubted_at_, called_at_) + call_gap(plan_.timing), at_the_latest(stuck));

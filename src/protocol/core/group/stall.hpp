@@ -82,6 +82,8 @@ class Stall : Planned {
   [[nodiscard]] bool is_doubted() const { return doubted_at_ != kNever; }
   [[nodiscard]] Nanos moved_at() const { return moved_at_; }
   [[nodiscard]] bool is_questioned(Nanos at) const { return at < questioned_at_ + plan_.timing.stall; }
+  // A carry may follow the last question until then. This needs no log.
+  [[nodiscard]] Nanos carry_by(Nanos stood_at) const;
   [[nodiscard]] bool awaits_carry(Nanos at) const { return at < called_at_ + 2 * plan_.timing.hello; }
 
  private:
