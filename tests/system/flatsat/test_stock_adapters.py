@@ -16,13 +16,8 @@ fault = [
   {kind = "last_bit", class = "control", at_ms = 500, rejected_by = ["tracker"], crash_sender = true},
   {kind = "burst", bus = "a", frames = 50, at_ms = 800},
 ]"""
-KNOWN = {
-    "membership/correct-excluded": ["seed-12", "seed-45"],
-    "membership/correct-removed": ["seed-45"],
-    "membership/removal-time": ["seed-45", "seed-98"],
-    "no_silent_failure/needless-unknown": ["seed-12", "seed-45"],
-    "order/needless-restart": ["seed-12"],
-}
+KNOWN = {"membership/correct-excluded": ["seed-12"]}
+HARD = sorted((Path(__file__).parent / "hard").iterdir())
 
 
 @pytest.fixture
@@ -80,6 +75,20 @@ def test_some_node_is_left_to_acknowledge_a_rinse(simulate):
     simulate(Path(__file__).parent / "slow-bus.toml", "--seed", 133228096, "--duration", 0.505)
 
 
+@pytest.mark.parametrize("folder", HARD, ids=lambda folder: folder.name)
+def test_a_run_that_once_broke_a_promise_keeps_them(simulate, folder):
+    assert simulate(folder / "vehicle.toml", folder / "scenario.toml")["violations"] == 0
+
+
+def test_no_outage_restarts_the_group(simulate, flatsat, tmp_path):
+    (tmp_path / "outages.toml").write_text(
+        "duration_s = 3\n"
+        'fault = [{kind = "bus_down", bus = "a", stuck = "recessive", for_ms = 60, every_ms = 151}]'
+    )
+    summary = simulate(flatsat, tmp_path / "outages.toml")
+    assert summary["group_restarts"] == summary["violations"] == 0
+
+
 def test_the_firmware_acts_as_the_simulated_node_does(root, binary, flatsat):
     command = [root / "port/measure.py", flatsat, "imu", "--faults", root / "port/calm.toml"]
     subprocess.run([sys.executable, *command, "--build", binary.parent], check=True, timeout=300)
@@ -114,7 +123,7 @@ def test_the_adversary_stays_under_the_analysis(kestrel, changed):
         assert 0 < slowest <= bound
 
 
-@pytest.mark.known_failure("errors can split the computers while some are away")
+@pytest.mark.known_failure("a long burst drives adapters bus-off")
 def test_random_faults_on_random_stock_vehicles(kestrel, tmp_path):
     options = "--seeds", 100, "--jobs", 1, "--examples", 0
     kestrel("campaign", "--stock", *options, "--out", tmp_path / "night", status=None)
