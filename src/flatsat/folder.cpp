@@ -36,8 +36,6 @@ std::vector<fs::path> vehicle_files(const fs::path& folder) {
 
 }  // namespace
 
-Nanos wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
-
 bool is_folder(const fs::path& folder) {
   return !folder.empty() && !exists(folder / record::kRecordFile) && !vehicle_files(folder).empty();
 }
@@ -76,6 +74,18 @@ os::FileLock NodeFolder::lock() const {
   if (!os::retry(5ms, 1s, [&] { return held.try_lock_byte(0); }))
     throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
   return held;
+}
+
+Nanos NodeFolder::agree_on_wall_offset(Nanos proposed) const {
+  std::string boot;
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return proposed;
+  const fs::path clocks = root_ / "clocks";
+  fs::create_directories(clocks);
+  os::FileLock held(clocks / "lock");
+  if (!os::retry(1ms, 1s, [&] { return held.try_lock_byte(0); })) return proposed;
+  if (Nanos::rep agreed = 0; std::ifstream(clocks / boot) >> agreed) return Nanos{agreed};
+  vehicle::write_text(clocks / boot, fmt::format("{}\n", proposed.count()));
+  return proposed;
 }
 
 void NodeFolder::note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const {

@@ -1,6 +1,7 @@
 // The folder of nodes that run on real interfaces. Each node writes only its own files, so the folders of
 // several machines can be copied into one.
 //
+//   clocks/BOOT                   the wall clock less the steady one, for one boot of one machine
 //   disks/node-NN/                a computer's log, as in a run's folder
 //   nodes/NAME/vehicle.toml       the vehicle that the node runs
 //   nodes/NAME/life-N.jsonl       the history of one life, in microseconds of the wall clock
@@ -14,9 +15,6 @@
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::flatsat {
-
-// Since 1970.
-Nanos wall_now();
 
 // By the wall clock. A node keeps these up to date in a mapped file, since it cannot say when it is killed.
 struct LifeTimes {
@@ -41,6 +39,9 @@ class NodeFolder {
   void prepare(const vehicle::Vehicle& vehicle) const;
   // Throws vehicle::InputError if the node is running.
   [[nodiscard]] os::FileLock lock() const;
+  // The first that any node has proposed since this machine booted. So their histories keep one time, even if
+  // the wall clock is set.
+  [[nodiscard]] Nanos agree_on_wall_offset(Nanos proposed) const;
   // Keeps only the first of a life.
   void note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const;
 

@@ -28,9 +28,10 @@ LifeRecord::LifeRecord(NodeFolder folder, const vehicle::Vehicle& vehicle, NodeI
     : folder_(std::move(folder)),
       node_(node),
       life_(folder_.lives() + 1),
-      wall_offset_(socketcan::wall_offset()),
+      wall_offset_(folder_.agree_on_wall_offset(socketcan::wall_offset())),
       format_(vehicle) {
-  const LifeTimes first{wall_now(), wall_now(), folder_.times(life_ - 1).vehicle_zero};
+  const Nanos now = socketcan::steady_now() + wall_offset_;
+  const LifeTimes first{now, now, folder_.times(life_ - 1).vehicle_zero};
   const os::Fd file = create(folder_.times_file(life_));
   write_all(file, std::as_bytes(std::span(&first, 1)));
   void* mapped = ::mmap(nullptr, sizeof first, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);

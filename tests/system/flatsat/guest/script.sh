@@ -78,6 +78,7 @@ export PYTHONPATH
 for case in vcan cards; do
   start $nodes && await_view $nodes
   signal KILL imu && await_view fc-a fc-b fc-c tracker
+  date -s "@$(($(date +%s) + 3))" >/dev/null # as a time server might
   start imu && await_view $nodes
   signal KILL fc-a && await_view fc-b fc-c imu tracker
   [ $case = vcan ] || rm -r $case/disks/node-00
