@@ -49,23 +49,36 @@ TEST_F(Comebacks, AreNotPutOffByRepeatedKnocks) {
 
 SeatSet spares_among(const Spares& spares, SeatSet view) {
   SeatSet found = 0;
-  for_each_node(view, [&](Seat seat) { found |= spares.include(seat, view, 3) ? seat_bit(seat) : 0; });
+  for_each_node(view, [&](Seat seat) { found |= spares.include(seat, view) ? seat_bit(seat) : 0; });
   return found;
 }
 
+void pass_beat(Spares& spares, SeatSet beaters) {
+  for_each_node(beaters, [&](Seat seat) { spares.on_beat(seat, beaters >> seat == 1, 0b11111); });
+}
+
 TEST(Spares, AreTheLastSeatsThatAMajorityDoesNotNeed) {
-  EXPECT_EQ(spares_among({}, 0b11111), 0b11000);
-  EXPECT_EQ(spares_among({}, 0b11101), 0b10000);
-  EXPECT_EQ(spares_among({}, 0b10101), 0);
+  const Spares spares(3);
+  EXPECT_EQ(spares_among(spares, 0b11111), 0b11000);
+  EXPECT_EQ(spares_among(spares, 0b11101), 0b10000);
+  EXPECT_EQ(spares_among(spares, 0b10101), 0);
 }
 
 TEST(Spares, IncludeAServerUntilAWholeBeatHasHadNoPart) {
-  Spares spares;
+  Spares spares(3);
   spares.on_frame({Kind::refill, 0});
-  spares.on_beat();
+  pass_beat(spares, 0b01110);
   EXPECT_EQ(spares_among(spares, 0b11111), 0b10001);
   EXPECT_EQ(spares_among(spares, 0b00111), 0);
-  spares.on_beat();
+  pass_beat(spares, 0b01110);
+  EXPECT_EQ(spares_among(spares, 0b11111), 0b11000);
+}
+
+TEST(Spares, WaitOnlyOnceForAComputerThatDoesNotBeat) {
+  Spares spares(3);
+  pass_beat(spares, 0b01101);
+  EXPECT_EQ(spares_among(spares, 0b11111), 0b10000);
+  spares.on_frame({Kind::beat, 1});
   EXPECT_EQ(spares_among(spares, 0b11111), 0b11000);
 }
 
