@@ -44,7 +44,6 @@ class OneAtATime : public Controllers {
   void offer(const Frame& frame) {
     if (!handed_) adapter_.load(0, 0, handed_.emplace(frame));
   }
-  [[nodiscard]] const std::optional<Frame>& handed() const { return handed_; }
 
  protected:
   ~OneAtATime() = default;

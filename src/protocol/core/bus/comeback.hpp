@@ -25,14 +25,11 @@ class Comeback {
     return event.kind <= can::EventKind::sent && event.frame.dlc == kSize &&
            plan.use_of(event.frame).kind == Kind::plea;
   }
-  static bool is_bus_off(const can::Event& event) {
-    return event.kind == can::EventKind::state && event.state == can::ErrorState::bus_off;
-  }
 
   void hear(const can::Event& event) {
     if (event.kind == can::EventKind::sent) failing_since_ = kNever;
     others_heard_ |= event.kind == can::EventKind::received;
-    if (!is_bus_off(event)) return;
+    if (event.kind != can::EventKind::state || event.state != can::ErrorState::bus_off) return;
     failing_since_ = std::min(failing_since_, event.at);
     const Nanos longest =
         std::exchange(others_heard_, false) ? timing_.calm + 2 * timing_.hello : timing_.beat;
