@@ -52,3 +52,35 @@ The older rule that spaces all snapshots during a refill seemed needless beside 
 - Long streams have few asks, and the others had learnt from asks what they had missed. A new disk then took a page that it had not heard for scarce, and data gave way for nothing in 5 of 2,000 campaign seeds. Pages now tell it that.
 - A joiner waited for the rest of a broken snapshot until slower frames had passed. It did not count a refill's, so while all slow data gave way it waited for ever.
 - The checker ended a disk's time as lost only every 10 ms. So it called 48 of the 61 losses past the limit, although each swap came just after the ideal refill had ended. It now works that out at the swap itself.
+
+## Results
+
+None of these plans had been used in development. The first kind replaces every disk as early as the promise allows, and seven in eight have a repeating fault. Their times were fitted to the earlier build, so every loss is counted, inside the limits or not.
+
+| plans | how many | lose data before | lose data now |
+| --- | --- | --- | --- |
+| Beside a repeating fault, on classic CAN | 412 | 46 | 23 |
+| The same on CAN FD | 170 | 2 | 2 |
+| `single` | 465 | | 0. A rejoin is late in 5, all on one vehicle at 125 kbit/s. |
+| `stated` | 671 | | 0 |
+| `full` | 814 | | 3, of which 2 are inside the limit |
+| `tight` | 1,026 | 169 with 0.5.0 | 52, all past the limit |
+
+The first two rows lost 10,717 messages before, and 4,045 now. The `tight` plans were timed for a bus that musters have made lighter, which is hard on 0.5.0. Of 1,012 that were drawn before musters, it loses 68 and this design about 55.
+
+In the `full` plan that is past the limit, a flapping computer made entries seem safe for a moment, ten times a second. The refill therefore never counted as starved. That is fixed, and the plan now loses nothing.
+In the other two the power fails near the end of a refill that has no margin, and takes the page under way.
+
+## What is left, and why
+
+The promise counts an entry as copied once a frame could have carried it. Four costs lie between that and a real disk.
+
+- **A sync takes 5 ms.** A computer that lives for 7 ms can keep at most 2 ms of copying, where the promise counts 7. A steady disk must then get the rest in the time that the ideal refill needs for one disk.
+  A refill's frames carry an entry in 101 bit times against the ideal 114, so it fails as soon as other frames take a ninth of the spare time.
+- **Finding out what is missing takes 4 to 6 ms** after each start. That is a hello, a call, the lists and an ask.
+- **Slow software leaves gaps.** With `reaction_us = 200`, two mailboxes leave a classic bus idle for a fifth of the time, and an FD bus for over half.
+- **Errors silence senders.** They rest after each burst, and one that is error-passive sends no page. With 30% noise, or buses that die every 3 ms, the first round of lists took 200 to 400 ms.
+
+The last is the one to work on next. A holder could begin on a blank disk's notice alone, with no round. A last holder that keeps failing also gets too little, since it is asked only once it has been heard again.
+
+Three more changes were tried on the hard set, and cured no plan: a sync for each page even while another is to be announced, a first page of 400 bytes, and keeping the ration on while the server has no table. The first and last lost 12 to 18% fewer messages.
