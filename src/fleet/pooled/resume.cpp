@@ -30,9 +30,10 @@ std::string stamp_of(const fs::path& run) {
 }
 
 bool carries_on(const fs::path& run, const fs::path& earlier_run) {
-  const std::vector<record::Start> earlier = record::Reader(earlier_run).outline().starts;
-  const std::vector<record::Start> all = record::Reader(run).outline().starts;
-  return all.size() > earlier.size() && all[earlier.size() - 1].info == earlier.back().info;
+  const record::Outline earlier = record::Reader(earlier_run).outline();
+  const record::Outline whole = record::Reader(run).outline();
+  return whole.starts.size() > earlier.starts.size() &&
+         std::ranges::mismatch(earlier.lineage, whole.lineage).in1 == earlier.lineage.end();
 }
 
 std::set<fs::path> verdicts_in(const fs::path& folder) {

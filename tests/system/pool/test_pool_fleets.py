@@ -458,6 +458,8 @@ def test_a_resume_leaves_the_folder_that_one_machine_would(make_pool, six, tmp_p
         assert pool.kestrel("check", pooled / vehicle).returncode == 0
     # A changed vehicle makes the replay command inexact, as a disturbance does.
     assert "disturbed" not in machine.join.output()
+    pool.submit(*second, "--out", "pooled").wait(0)
+    assert not (pooled / "earlier").exists()
     assert pool.kestrel(*second, "--out", "pooled").returncode == 0
 
 
