@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kCheckPeriod = 10s;
+// Each check writes to the quiet streams, and a failure during a write can make their elections slow.
+constexpr auto kCheckPeriod = 60s;
 constexpr auto kFirstPatience = 4s;
 constexpr auto kLongestPatience = 64s;
 

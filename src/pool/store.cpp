@@ -128,8 +128,9 @@ std::string Store::get_file(const std::string& job, const File& file,
   return bytes;
 }
 
+void Store::undo_removal(const Posting& posting) { engine_.purge(kKept, removal_subject(posting)); }
+
 void Store::open_queue(const Posting& posting) {
-  engine_.purge(kKept, removal_subject(posting));
   engine_.add_consumer(kWork, posting.queue, task_subject(posting, "*"), kLease, kLongestKept);
 }
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <condition_variable>
+#include <deque>
 #include <thread>
 
 #include "pool/job_copy.hpp"
@@ -47,6 +48,13 @@ struct Assignment {
   Clock::time_point next_fetch{};
 };
 
+// An outcome that the engine has yet to store. The submitter may have heard it already.
+struct Unstored {
+  std::string job;
+  Outcome outcome;
+  Message task;
+};
+
 // A lane is a thread that takes one task at a time from its queue to its outcome. There are two for each
 // core, so that a core need not wait for the network, and one more for each standing task.
 class Worker {
@@ -67,6 +75,7 @@ class Worker {
   void run() {
     std::vector<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
+    threads.emplace_back([this] { store_outcomes(); });
     threads.emplace_back([this] {
       ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder, {kShelf, "jobs"}, options_.inspect);
       while (!stopping_) keeper.answer_one(200ms);
@@ -201,17 +210,60 @@ class Worker {
         if (posting.standing != 0) connection_.give_back(*message);
       } else if (task) {
         task->again |= message->redelivered();
-        const auto held = heartbeat_.tasks[posting.id].insert(task->item);
+        heartbeat_.tasks[posting.id].insert(task->item);
         changed_.notify_one();
         lock.unlock();
         handle(*job, posting, *task, *message);
         lock.lock();
-        heartbeat_.tasks[posting.id].erase(held);
-        if (heartbeat_.tasks[posting.id].empty()) heartbeat_.tasks.erase(posting.id);
+        let_go_of(posting.id, task->item);
       }
       --job->lanes;
       --lanes_of_its_kind;
     }
+  }
+
+  void let_go_of(const std::string& job, std::uint64_t item) {
+    std::multiset<std::uint64_t>& items = heartbeat_.tasks[job];
+    items.extract(item);
+    if (items.empty()) heartbeat_.tasks.erase(job);
+  }
+
+  // The stream of outcomes is the busiest, and so can take longest to elect a leader. No core waits for that.
+  void store_outcomes() {
+    while (!stopping_) {
+      std::unique_lock lock(mutex_);
+      const std::deque<Unstored> all = unstored_;
+      lock.unlock();
+      for (const Unstored& one : all) connection_.renew(one.task);
+      const Clock::time_point next_renewal = Clock::now() + kHeartbeatPeriod;
+      for (const Unstored& one : all) {
+        if (Clock::now() >= next_renewal || !store_outcome(one)) break;
+      }
+      std::this_thread::sleep_for(kEmptyQueuePause);
+    }
+  }
+
+  bool store_outcome(const Unstored& oldest) {
+    std::unique_lock lock(mutex_);
+    const bool wanted = jobs_.contains(oldest.job);
+    lock.unlock();
+    if (wanted && !attempt([&] { store_.put_outcome(oldest.job, oldest.outcome); })) return false;
+    connection_.acknowledge(oldest.task);
+    lock.lock();
+    unstored_.pop_front();
+    let_go_of(oldest.job, oldest.outcome.item);
+    return true;
+  }
+
+  // Empty if the engine answers, but not for the stream of outcomes.
+  std::optional<bool> is_finished(const std::string& job, std::uint64_t item) {
+    bool finished = false;
+    const auto ask = [&] { finished = store_.has_outcome(job, item); };
+    if (attempt(ask)) return finished;
+    store_.posting(job);
+    if (attempt(ask)) return finished;
+    store_.posting(job);
+    return std::nullopt;
   }
 
   // Jobs share the cores equally.
@@ -254,11 +306,12 @@ class Worker {
     try {
       Outcome outcome{task.item, {}};
       std::optional<Turn> alone;
-      // A first try is not noted, which saves nearly all tasks two round trips.
-      if (task.again) {
-        bool finished = false;
-        persist([&] { finished = store_.has_outcome(id, task.item); });
-        if (finished) return connection_.acknowledge(message);
+      // A first try is not noted, which saves nearly all tasks two round trips. Nor is one that would have to
+      // wait for an election.
+      std::optional<bool> finished;
+      if (task.again) persist([&] { finished = is_finished(id, task.item); });
+      if (finished.has_value()) {
+        if (*finished) return connection_.acknowledge(message);
         persist([&] { outcome.tries = store_.tries(id, task.item); });
         if (outcome.tries.size() < kMostRetries) {
           // A task that kills its worker must not take the same others with it each time.
@@ -273,8 +326,10 @@ class Worker {
         if (outcome.result.is_null()) return earlier ? persist([&] { note_try(""); }) : void();
         ++finished_;
       }
-      persist([&] { store_.put_outcome(id, outcome); });
-      return connection_.acknowledge(message);
+      if (attempt([&] { store_.put_outcome(id, outcome); })) return connection_.acknowledge(message);
+      const std::lock_guard lock(mutex_);
+      heartbeat_.tasks[id].insert(task.item);
+      return unstored_.push_back({id, std::move(outcome), message});
     } catch (const RunnerFailed& error) {
       failure = error.what();
       fmt::print(stderr, "job {}, task {}: {}\n", id, task.item, failure);
@@ -320,6 +375,7 @@ class Worker {
   std::condition_variable changed_;
   Heartbeat heartbeat_;
   std::map<std::string, std::shared_ptr<Assignment>> jobs_;
+  std::deque<Unstored> unstored_;
   std::atomic<int> busy_lanes_ = 0;
   std::atomic<int> standing_lanes_ = 0;
 };
