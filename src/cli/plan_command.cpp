@@ -24,7 +24,8 @@ Json guardians(const vehicle::Vehicle& vehicle, const deploy::CoreLayout& layout
                                                   {"last_key", rule.last_key},
                                                   {"period_ns", rule.period.count()},
                                                   {"depth", rule.depth},
-                                                  {"repeat_gap_ns", rule.repeat_gap.count()}});
+                                                  {"repeat_gap_ns", rule.repeat_gap.count()},
+                                                  {"perishes", rule.perishes}});
     }
   }
   return {{"watchdog_ns", layout.watchdog().count()}, {"nodes", tables}};

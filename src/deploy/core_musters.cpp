@@ -15,7 +15,7 @@ constexpr double kLeastGain = 0.02;
 // Of the beats and life-signs alone, since the demand also falls if musters tip a plan into sharing rounds.
 constexpr double kLeastUpkeepSaved = 0.03;
 // A pulse ranks with a request to join, and has five units in which to get through.
-constexpr int kLeastAgeUnitCycles = 2;
+constexpr int kLeastAgeUnitBeats = 9;
 
 // Whether the longest cycle that a crash can cause, with its call, is over by the next tick. A tick, a beat
 // and a removal's round come first, and a slower frame can slip in three times.
@@ -64,7 +64,7 @@ void CoreLayout::lay_out_musters(const vehicle::Vehicle& vehicle, NodeSet quiet)
   const auto unit_for = [&](const StreamPlan& s) {
     return (stamp_lasts(plan_, s) - longest_silence(plan_)) / (Pulses::kDoubtedAge + 1);
   };
-  const Nanos least_unit = kLeastAgeUnitCycles * plan_.quiet_beats * plan_.timing.beat;
+  const Nanos least_unit = kLeastAgeUnitBeats * plan_.timing.beat;
   for (const StreamPlan& s : streams_) nodes &= ~(unit_for(s) < least_unit ? only(s.sender) : 0);
   Nanos unit = 8 * least_unit;
   for (const StreamPlan& s : streams_)

@@ -328,6 +328,47 @@ TEST_F(GuardianTest, TheRepeatGapHoldsBackAnyFrameThatItRemembers) {
   EXPECT_EQ(bench.sent(kT).size(), can::GuardianRule::kMemory + 2);
 }
 
+// The urgent frame has failed once and been withdrawn, after two slower ones were sent.
+class PerishingTest : public testing::Test {
+ protected:
+  PerishingTest() {
+    const std::uint32_t key = kFrame.arbitration_key();
+    bench.wire.set_guardian(kT, std::array{can::GuardianRule{key, key, 0ms, 1, 1s, true},
+                                           can::GuardianRule{key + 1, ~0U, 0ms, 1, 0ms}});
+    for (const char* frame : {"700#01", "701#R"}) send(parse_frame(frame));
+    bench.inject(Flip{-12});
+    bench.send(kT);
+    bench.run(30us);
+    bench.wire.abort(kT, 0, 0);
+    bench.run(1ms);
+    EXPECT_EQ(bench.failures(kT).size(), 1);
+  }
+  bool send(const can::Frame& frame) {
+    const std::size_t before = bench.sent(kT).size();
+    bench.send(kT, frame);
+    bench.run(1ms);
+    return bench.sent(kT).size() > before;
+  }
+  Bench bench;
+};
+
+TEST_F(PerishingTest, AFrameThatWasDroppedForARepeatWaitsUntilANewOneIsLoaded) {
+  EXPECT_TRUE(send(parse_frame("700#01")));
+  EXPECT_FALSE(send(kFrame));
+  EXPECT_TRUE(send(parse_frame("700#02")));
+  EXPECT_TRUE(send(kFrame));
+}
+
+TEST_F(PerishingTest, ItsNextFormGoesAtOnce) {
+  EXPECT_TRUE(send(parse_frame("700#01")));
+  EXPECT_TRUE(send({.id = kFrame.id}));
+}
+
+TEST_F(PerishingTest, ASoundNodeMaySendNewFramesAndLifeSignsFirst) {
+  EXPECT_TRUE(send(parse_frame("700#02")) && send(parse_frame("701#R")));
+  EXPECT_TRUE(send(kFrame));
+}
+
 TEST_F(GuardianTest, ARestartRefillsTheBucketsAndKeepsTheRules) {
   guard(1s, 1, 0ms);
   babble(1ms);

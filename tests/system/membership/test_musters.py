@@ -1,5 +1,6 @@
 """Musters, in which the gates show that the quiet nodes are alive. Any broken promise fails a run."""
 
+import importlib
 import json
 import tomllib
 from collections import Counter, namedtuple
@@ -61,6 +62,18 @@ def test_kestrel_9_spends_under_14_percent_of_the_bus_on_the_protocol(simulate, 
 
     ours, plain = (busy_s(4, protocol) - busy_s(1, protocol) for protocol in ("kestrel", "native"))
     assert 0.11 < (ours - plain) / 3 < 0.14
+
+
+def test_8000_messages_a_second_leave_no_backlog_at_the_edge_of_the_bound(
+    simulate, nine, root, tmp_path, monkeypatch
+):
+    monkeypatch.syspath_prepend(root / "bench")
+    capacity = importlib.import_module("capacity")
+    busier = capacity.scaled(tomllib.loads(nine.read_text()), 1.4166)
+    assert capacity.message_rate(busier) == 8000
+    (tmp_path / "busier.toml").write_text(capacity.as_toml(busier))
+    summary = simulate(tmp_path / "busier.toml", root / "scenarios/one-bus-edge.toml", "--duration", 6)
+    assert summary["max_latency_us"]["bulk"] < 120_000
 
 
 @pytest.mark.parametrize(
