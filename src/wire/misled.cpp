@@ -29,10 +29,17 @@ void MisledWatch::on_kept(can::FrameView frame, const Passage& passage, NodeSet 
   const auto same = std::ranges::find_if(
       open_, [&](const Open& open) { return passage.start < open.end && (open.audience & keepers) != 0; });
   Open& open = same != open_.end() ? *same : open_.emplace_back(Open{passage, {}});
+  if (open.start == dropped_.start && open.senders == 0) open.audience |= dropped_.audience;
   const auto version =
       std::ranges::find_if(open.versions, [&](const Version& one) { return one.frame == frame; });
   (version != open.versions.end() ? *version : open.versions.emplace_back(Version{can::AnyFrame(frame)}))
       .keepers |= keepers;
+}
+
+void MisledWatch::on_dropped(Nanos start, NodeSet nodes) {
+  if (dropped_.start != start) dropped_ = {.start = start};
+  dropped_.audience |= nodes;
+  for (Open& open : open_) open.audience |= open.start == start && open.senders == 0 ? nodes : 0;
 }
 
 void MisledWatch::judge_open(Nanos now, std::vector<Misled>& misled) {

@@ -44,6 +44,9 @@ class MisledWatch {
   void on_event(const Event& event);
   // Those who keep an undisturbed frame need not be told.
   void on_kept(can::FrameView frame, const Passage& passage, NodeSet keepers);
+  // Those nodes have found an error in the frame that began then. One that has been cut off meanwhile may
+  // keep it all the same.
+  void on_dropped(Nanos start, NodeSet nodes);
   void judge(Nanos now, std::vector<Misled>& misled) {
     if (!open_.empty()) judge_open(now, misled);
   }
@@ -66,6 +69,7 @@ class MisledWatch {
   bool stock_;
   std::vector<Event> events_;
   std::vector<Open> open_;
+  Passage dropped_;  // the last such frame, with those nodes as its audience
 };
 
 }  // namespace kestrel::wire

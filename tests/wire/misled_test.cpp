@@ -104,5 +104,20 @@ TEST(Misled, IsRecordedByTheWireWhereTheOtherBusIsDeadAndOnlyThere) {
   }
 }
 
+TEST(Misled, IsANodeThatIsCutOffJustBeforeTheOthersDropAFrame) {
+  for (const bool spoilt : {false, true}) {
+    ChannelRig rig(5, kComputers);
+    rig.run_to(60);
+    if (spoilt) rig.wire.inject(kBothBuses, Flip{-3, 0b00011});
+    rig.send(3, kSent);
+    rig.run_to(60 + can::wire_length(kSent) - 6);
+    rig.wire.inject(kBothBuses, LinkDown{2});
+    rig.run_to(600);
+    ASSERT_EQ(rig.kept[2].size(), 1);
+    EXPECT_EQ(rig.kept[2][0].started != rig.kept[0].at(0).started, spoilt);
+    EXPECT_EQ(rig.misled, spoilt ? only(2) : 0);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::wire
