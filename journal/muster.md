@@ -156,6 +156,7 @@ With musters it can be silent for as long as its gates answer. A bench whose gat
 The turns are gone: computers now call only a node that they doubt. Beside the pulses, the turns took another 1% of the bus on a vehicle with many slow senders.
 Nodes that send a message every 0.3 s need no pulses. Each still sends one every 5 to 7 s, so that a receiver which has doubted it wrongly, for lack of a clock, does not do so for ever.
 At first a joiner missed the proofs that came before it had a clock, and each snapshot rounded the ages up. Computers that kept restarting then flagged 17 punctual messages. A snapshot now lends the server's time, and grows by 24 bytes in all.
+After a second of noise, a node with no clock could not date its pulse, and its next message put that off for seconds while the others doubted it. A pulse now stays due until one is believed.
 A sensor's flash grew by about 1,500 bytes.
 
 ### Random and aimed faults

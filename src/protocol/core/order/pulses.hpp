@@ -30,18 +30,23 @@ class Pulses {
         clock_(clock),
         ages_(arena.take<std::uint8_t>(std::bit_width(context.plan.musters.nodes))) {}
 
-  void on_join(NodeId node, Nanos at) {
+  // A request to join, or a recent pulse.
+  KESTREL_ONCE void on_proof(NodeId node, Nanos at) {
     if (!has_slot(node)) return;
-    age_of(node, at) = 0;
-    if (node == context_.self) rest(at);
+    const int age = std::exchange(age_of(node, at), 0);
+    if (node != context_.self) return;
+    told_.reset();
+    due_at_ = at + kDueAge * unit();
+    // Whatever has held this one up may have cost some receivers their clocks.
+    anyway_at_ =
+        age > kDueAge + 1 && anyway_at_ != kNever ? due_at_ : at + (kLongestRest + context_.self) * unit();
   }
   void on_pulse(NodeId node, const can::Frame& frame, Nanos at) {
     if (!has_slot(node)) return;
-    if (node == context_.self) rest(at);
+    if (node == context_.self) told_.reset();
     const VehicleTime time = time_at(at);
-    if (time.error == kNever) return;
     const auto told = static_cast<std::uint32_t>(word_of(frame));
-    if (ticks(time.now + time.error) - told < ticks(unit())) age_of(node, at) = 0;
+    if (time.error != kNever && ticks(time.now + time.error) - told < ticks(unit())) on_proof(node, at);
   }
   // For how long that message is provably on time.
   Nanos on_message(const StreamPlan& stream, std::uint16_t stamp, Nanos at) {
@@ -66,9 +71,10 @@ class Pulses {
   // For a member with a slot. Returns the time that its pulse is to tell, if it owes one.
   std::optional<std::uint32_t> poll() {
     if (context_.now < due_at_) return told_;
-    due_at_ = context_.now + unit() / 2;
+    // Others may already doubt its messages, so none of those puts it off.
+    anyway_at_ = due_at_ = context_.now + unit() / 2;
     const VehicleTime time = clock_.read(context_.now);
-    if (time.error != kNever) told_ = ticks(time.now - time.error);
+    told_ = time.error != kNever ? std::optional(ticks(time.now - time.error)) : std::nullopt;
     return told_;
   }
   [[nodiscard]] Nanos due_at() const { return due_at_; }
@@ -117,15 +123,9 @@ class Pulses {
     if (left <= Nanos{0} || waited >= kDueAge * unit()) return true;
     const auto units = static_cast<int>(waited / unit());
     age = std::min(age, static_cast<std::uint8_t>(units));
-    // Once a pulse is due, others may already doubt this node's messages.
-    if (stream.sender == context_.self && !told_ && at < due_at_)
+    if (stream.sender == context_.self && at < due_at_)
       due_at_ = std::min(std::max(at + (kDueAge - units) * unit(), due_at_), anyway_at_);
     return true;
-  }
-  KESTREL_ONCE void rest(Nanos at) {
-    told_.reset();
-    due_at_ = at + kDueAge * unit();
-    anyway_at_ = at + (kLongestRest + context_.self) * unit();
   }
   KESTREL_ONCE std::uint8_t& age_of(NodeId node, Nanos at) {
     for (int units = 0; at >= ages_at_; ages_at_ += unit()) {
