@@ -86,7 +86,7 @@ For 48 slots it adds about 150 LUTs and 134 flip-flops (Yosys 0.69). The result 
 | | life-signs | musters |
 | --- | --- | --- |
 | the protocol's share of the bus | 19.4% | 13.8% |
-| 60 s of `one-bus-edge.toml` | 7,600 messages a second are too many | 8,000 are carried, and bulk takes at most 68 ms |
+| 60 s of `one-bus-edge.toml` | 7,600 messages a second are too many | 8,000 are carried, and bulk takes at most 68 ms, or 81 with pulses |
 | bounds under `crashes`, in ms: attitude, control, telemetry, removal | 1.753, 9.87, 48.4, 19.74 | 1.753, 9.40, 43.9, 19.74 |
 | bulk under `few-crashes` | 159 | 128, or 152 with [pulses](#the-late-flag) |
 | the most load under `crashes`, which leaves bulk without a bound | 107.5% | 104.4% |
