@@ -48,9 +48,23 @@ The launcher first waited 1 s for a server, which a busy core often missed. It n
 | Each node's heap in a huge page | 0.89. Making the pages takes 0.5 s, although a bare turn that touches 40 pages gains 1.2 µs. |
 | A fixed address and a static C++ library | 1.01 (0.98 to 1.03). |
 | Training five more folders, as one object | 1.005 with processes, and 1.036 in one, for nine more minutes of the compiler's time. |
+| No `rseq`; no AVX-512; binding all symbols before the forks | 1.00; 1.00; 1.01. |
 | Prefetching every line of the plan's tables | 1.01 with programs, and 1.00 without. |
 
 The first two are `experiments/speed/huge_pages.cpp`.
 
 **Standing loads were not built.** A data frame depends on the sender's clock, on whether it is called, and on whether data is held. The bus would need a second copy of those rules to know when a frame
 that it holds is still right. A user's program cannot be asked for its next message early either, so only generated traffic would gain, by about 13%.
+
+## Turns that give no command
+
+With the muster, 35,000 of 124,000 turns give none. Removing any changes histories.
+
+Two computers look for members to dismiss before every beat. With `fewer-dismissal-looks.patch` they do so only if a member is within one beat of being overdue. That saves 5,500 turns, and gains 1.03 (1.02 to 1.03) with processes.
+Of 3,000 campaign runs of Kestrel-9, 36 failed against 38, and the slowest removal within the bound took 17.5 ms against 17.6. Two runs gained a failure.
+Under other seeds, their scenarios failed about as often without the change: 5 against 5 of 20, and 12 against 15 of 144.
+It was left out. A computer's slowest reply to urgent data on a Cortex-M4 rose to 7,045 instructions, against a limit of 7,000, and three refills of vehicles with only urgent and prompt messages no longer
+failed as they are known to. Neither was traced.
+
+Quiet sensors wake every 20 ms, which is 13,000 turns. That is when one that has lost its log begins to rejoin. Twice as long a sleep would gain about 3% by estimate, and spend a tenth of the time
+that a rejoin may take. It was not built.
