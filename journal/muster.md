@@ -93,7 +93,8 @@ For 48 slots it adds about 150 LUTs and 134 flip-flops (Yosys 0.69). The result 
 | the simulator's instructions for 3 s, by Callgrind | 2,060 million | 1,949 million |
 | its events and its turns, in 10 s | 89,286 and 123,108 | 75,191 and 117,894 |
 
-At 8,000 messages a second the bus is never idle. Messages do not pile up, but a computer that returns has no spare time in which to copy what it missed.
+At 8,000 messages a second the bus is never idle, and it keeps up only because the crashed computers submit nothing, which leaves 7,785. Without faults, 7,950 are carried for 60 s and 7,975 are not.
+In that scenario messages do not pile up, but a computer that returns has no spare time in which to copy what it missed.
 
 ### How many musters
 

@@ -5,6 +5,7 @@ just after the musters and [the guardian's new rule](bugs/babbler-repeats-an-ove
 
 | faults | climbs over 2 ms | over 4 ms | the slowest, ms |
 | --- | --- | --- | --- |
+| `--faults crashes` | 0 | 0 | 1.53 |
 | `--one-bus-out` | 0 | 0 | 1.95 |
 | the whole bound | 39 | 6 | 6.04 |
 
@@ -12,7 +13,7 @@ just after the musters and [the guardian's new rule](bugs/babbler-repeats-an-ove
 
 ## Causes
 
-We read the frames of 14 slow climbs, from this search and four smaller ones.
+We read the frames of 14 slow climbs, from these searches and three smaller ones.
 
 | cause | slowest, ms | state |
 | --- | --- | --- |
