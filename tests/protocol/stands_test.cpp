@@ -62,6 +62,7 @@ TEST(Stand, EndsInACarryAlthoughManySendersSumUpAnotherLog) {
   for (int i = 0; i < 3 * kSenders; ++i) bench[3 + i / 3].submit(i);
   ASSERT_TRUE(passes(bench, Format::summary));
   EXPECT_TRUE(passes(bench, Format::carry) && passes(bench, Format::release));
+  EXPECT_EQ(bench.count([](const Passage& one) { return one.is(Format::question); }), 2);
   EXPECT_EQ(bench.eras.size(), 1U);
 }
 
