@@ -146,7 +146,20 @@ is thus lost with a chance of a half. We tried to start such a server again, sin
 | Another dies 2 to 5 s after that return: likewise | 3 of 39, 36 s | 3 of 37, 32 s |
 
 It gained nothing, since a new start also costs the leaderships that the server rightly had. Blocking its requests for votes would need a reload of route permissions, which that release applies to one account only.
-Handing tasks out from the submitter meanwhile would be a scheduler of our own. So this cause stays, and is a known issue.
+Handing tasks out from the submitter meanwhile would be a scheduler of our own.
+
+**We then took this for a matter of two faults, and real machines showed that one is enough.** A cut never reaches both other servers at once, so it leaves the busy replicas unequal: those of the queue and of the outcomes.
+One such cut cost 39 s. A campaign now waits for neither. Workers hold the outcomes that cannot be stored, which the submitter hears anyway, and do not count a try meanwhile.
+The submitter replaces a queue that has been silent for 10 s. To try that, we cut a busy leader off from one server 0.6 s before the other.
+
+| | lost work took over 20 s | worst |
+| --- | --- | --- |
+| before | 10 of 34 | 35 s |
+| with those changes | 3 of 38 | 25 s |
+| and with the marks below written every 60 s, in place of 10 | 4 of 59 | 27 s |
+
+In two of the first three, a quiet stream's election was the slow one, probably because a mark had just been written. Rarer marks gained nothing measurable, and we did not trace the last four.
+A standby must still wait for the election, since only the deed makes it the owner. So this remains a known issue.
 
 **What `pool status` asks.** The leader's list of replicas would not do, since it remembers the highest entry that each ever had, and so calls an empty server current.
 **We then asked each server for its own health, which was wrong too:** between its tries, a stuck server calls itself healthy. So a mark is written to each stream, and a server is up once it has stored them all.
@@ -207,6 +220,26 @@ These were written down before the machines were borrowed again. One machine can
 
 - **With less fetched ahead, and failures shrunk while seeds still run, do eight machines reach 7.2 times one, with and without shrinking?** If not, where does the rest go?
 - **At that rate of messages, is lost work done within 20 s** when one server after another fails as soon as `pool status` shows all as up, and does a paced fleet of twenty full vehicles still outlive a machine?
+
+It took 36 core-hours. All eight ran the 20,000 seeds alone at once. That took 739 to 1,146 s to the last seed, and 960 to 1,500 s with shrinking, or 888 and 1,117 s at their mean speed.
+
+| | the pool's time | times as fast | cores with a task |
+| --- | --- | --- | --- |
+| no shrinking, while [requests to an empty queue held cores](bugs/pool-cores-wait-for-an-empty-queue.md) | 113.3 s | 7.8, or 7.2 against eight shards that were timed just before | 96.5% |
+| shrinking, likewise | 176.7 s | 6.3 | 71.9% |
+| no shrinking | 115.4 and 117.6 s | 7.7 and 7.6 | 98.3 and 97.1% |
+| shrinking | 186.4 and 223.8 s | 6.0 and 5.0 | 74.4 and 64.2% |
+| no shrinking, with a later simulator; the first began just after all servers had restarted | 114.4 and 119.6 s | not timed alone | 93.9 and 91.9% |
+
+The first row shows that the machines drift by more than our changes gain. Without shrinking, the start takes about 0.7 s, the last tasks 1.5 s, and the ledger, the report and the job's removal 0.6 s.
+The servers and their tunnels take 1.7% of the cores. With the later simulator, one of the last tasks took 12 s by itself.
+
+**With shrinking, the aim is missed.** Failures are now shrunk as soon as the seeds before them are in, so the last seed ended at 138 s with nearly all shrinking done. But seed 19,157 is an example too, and
+shrinking it takes 44 s of one core on our own machine. We did not time the pool without the head start. The next step is to try several of one failure's candidates at once.
+
+The kernels showed about 10% of the time as idle or waiting for a disk, with or without the pool. We suppose that this is the real syncs of resumed seeds.
+
+Lost work was done after 9.4 s for a power loss, 9.2 s for a pause 12 s after that server's return, and **39 s for a cut**. After [the change that this led to](#servers-that-are-slow-to-come-back), three cuts took 8.6, 8.8 and 9.5 s.
 
 ### Still open
 
