@@ -56,7 +56,9 @@ One check for each message, and one byte in its other frames, would win back abo
 | classic, of 6,000 | 83 | 50 | 41 | 8 |
 | FD at the same load, of 3,000 | 93 | 69 | 29 | 5 |
 
-Those are the seeds that the changes were chosen on. [Figures](../docs/figures.md#random-faults) has fresh ones.
+Those are the seeds that the changes were chosen on. Of fresh ones from 1200100000, with the new refill, 93 of 10,000 classic runs fail. The first breach is a deadline in 22, an accept in 19, a removal in 19, a rejoin in 16 and a refusal in 9.
+
+**Left.** Nodes that keep restarting on a slow, busy bus can still wait too long for a snapshot, even on a proved vehicle. A search found that with three restarts in 190 ms at 125 kbit/s. Snapshots that were frequent enough would take a third of that bus, and its proof.
 
 ## Wrong guesses
 
