@@ -1,8 +1,11 @@
 """Membership while the log stands still or is carried past a fork."""
 
+import tomllib
+
 import pytest
 from inputs import files_of
 from known import known_breach
+from sketches import fault, write_scenario
 
 
 @pytest.fixture
@@ -24,8 +27,18 @@ def test_a_lone_computer_removes_its_busy_peer_in_time(play):
     assert play("lone-computer")["promises"]["membership"]["verdict"] == "held"
 
 
-def test_the_beats_that_a_carry_held_up_are_made_up(play):
+def test_a_short_pause_beside_two_crashes_delays_no_removal(play):
     assert play("carry-after-a-short-pause")["promises"]["membership"]["verdict"] == "held"
+
+
+def test_the_beats_that_a_carry_held_up_are_made_up(simulate, tmp_path):
+    """Otherwise each of these removals takes over 19 ms."""
+    vehicle, file = files_of("carry-after-a-short-pause")
+    stored = tomllib.loads(file.read_text())
+    for node, at_ms in ("computer-2", 569.5), ("computer-3", 570):
+        faults = *stored["fault"], fault("link_down", at_ms, node=node, for_ms=1)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.62, *faults, seed=stored["seed"]))
+        assert summary["marks"]["carry"] > 0 and 0 < summary["max_removal_us"] < 18_000
 
 
 def test_a_leaver_leaves_the_carry_to_a_member(play):
