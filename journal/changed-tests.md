@@ -328,7 +328,7 @@ A model that wrote none of these changes ruled on each from its diff and the pro
 
 ## With the veto of misread identifiers
 
-These await a second reader.
+The [last section](#a-second-reading-after-the-streamed-refill) rules on these.
 
 | test | change | why |
 | --- | --- | --- |
@@ -359,3 +359,32 @@ A model that wrote none of those changes ruled on them.
 | A computer's other submits | **Gentler**, since the default vehicle is over the limit. The cause is older than the muster, and it is listed as a known failure. |
 | `Muster.IsAnsweredOncePerArming` | Right for the new contract. That a failed node's answers stop is held by `test_a_failed_node_stops_answering…`. |
 | The pins of campaign seeds 55, 104 and 110 | They only went down. Seed 104's vehicle has more room with musters, which cures nothing on a fuller bus. |
+
+## A second reading after the streamed refill
+
+A model that wrote none of the code read every change to the tests from 760a1034 on, and four older ones that nobody had confirmed.
+
+| older change | ruling |
+| --- | --- |
+| `shelf_test.cpp` was deleted | As strict. Three of its five tests are in `block_digests_test.cpp`, with the same inputs and assertions. The other two were about a temporary file that the checker no longer has. |
+| `test_export.py` shrank | As strict. Two helpers moved to `outside_tools.py`, word for word. |
+| `test_slow_rejoins.py` shrank | Stricter. It runs the same four seeds, and the one that was a known failure must now pass. |
+| eb4746b3, the plan in which the first computer flaps | As strict. Its mark no longer allowed lost data, and the test came to assert the late rejoin. That mark has since gone too. |
+
+| newer change | ruling |
+| --- | --- |
+| The three tests that replace `test_no_misread_identifier_gets_past_the_veto` | Stricter, since they must pass, and each fails on 760a1034. They make 30 to 60 aims where the old one made up to 300. The old inputs, run once with 300, pass too. |
+| `carry-after-a-short-pause` reaches no carry | **Gentler, restored.** `test_the_beats_that_a_carry_held_up_are_made_up` used that input, and so passed even with the pacer's call removed. It now adds a cut that forces a carry, and fails without that call. The old assertion remains as a test of its own. |
+| `slow-start-of-a-short-refill` and `slow-start-with-a-retention-limit` became known losses | **Gentler, and only the product can restore them.** Their inputs are unchanged, and they now lose accepted messages inside the limits. Over 40 other seeds of each, 12 runs lose inside the limits, against 17 before. |
+| `power-cycles-between-swaps` became a known loss | **Gentler,** in the same way. It kept its data until the planner changed. |
+| The ceiling of `inquiries-starve-the-refill` rose from 29 to 102, that of `swaps-new-disk-flaps-slowly` rose twice, and `harsh.short-cuts-1` was pinned again | Gentler when they were made, and since undone. The first and last pins are gone, and the second is below where it began. |
+| New pins on the old inputs `swaps-rebooting-computer` and `harsh.flickering-links-1` | **Gentler.** The first allows 11 refusals, and the second two needless restarts, which nobody has traced. |
+| The ceilings of `questions-starve-the-refill-turn-2` and of the fourth vehicle of urgent and prompt messages | **Gentler.** One rose from 449 breaches to 523, and the other from 449 to 460 ms. |
+| A node that is cut off just before the others drop a frame is recorded as misled | **A gentler judge, but within the promises.** The node has another verdict than most computers, and two injected events must still fall in that frame. |
+| A disk stops counting as lost at the instant that its ideal refill ends | Stricter. Fewer losses count as past the limit. |
+| `yield_test.cpp`, `refill_test.cpp`, `parcel_test.cpp` | As strict. Each boundary of the smaller credit is still tested from both sides, and the one assertion that went was about a function that is gone. |
+| `Mustering.RemovesInTheEndANodeThatAnswersButSendsNoFrame` | As strict. It is now told whom to doubt, but `Pulsing.ADeadNodeIsRemovedThoughItsGatesAnswer` holds the whole stack to 650 ms. |
+| The muster's other changes | This reading agrees with the rulings above. In `differential_test.cpp` only the numbers of the same events changed. |
+| Four mutants | Three follow rewritten lines. `a-page-stops-at-each-hole` had become harmless, and has a new wrong line. This reading did not run them. |
+| Marks and pins that went or fell, the stock campaign's seeds, and the stepped clock in the guest | Stricter. |
+| The pool's tests, `test_kept_files.py`, and the order of `scripts/test` | As strict or stricter. The refusal of `--pool --resume` went because that now works. |
