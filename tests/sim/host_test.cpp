@@ -131,8 +131,14 @@ TEST(Host, PausedSoftwareDoesNotBabble) {
                {kind = "pause", node = "c", at_ms = 12, for_ms = 30},
                {kind = "babble", node = "c", at_ms = 20, for_ms = 10})");
   Nanos last{};
-  for (const Seen& seen : probe.notes[1].events) last = seen.frame.dlc == 8 ? seen.now : last;
-  EXPECT_TRUE(last > 11800us && last < 12200us) << last.count();
+  Nanos last_before_resuming{};
+  for (const Seen& seen : probe.notes[1].events) {
+    if (seen.frame.dlc == 8) last = seen.now;
+    if (seen.now <= 42ms) last_before_resuming = last;
+  }
+  EXPECT_TRUE(last_before_resuming > 11800us && last_before_resuming < 12200us)
+      << last_before_resuming.count();
+  EXPECT_TRUE(last > 59800us && last < 60200us) << last.count();  // the first babble runs to its end
 }
 
 TEST(Host, ASyncTakesTheDisksTimeAndOutlastsACrashUnlessTheDiskIsLost) {
