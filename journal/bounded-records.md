@@ -60,6 +60,9 @@ Five tables had a row for every restart, and each now forgets what can no longer
 With a node cut off for good, that grew without end, and every sweep read it all. A stalled node can hold only what was under way as it stalled, so the checker now keeps a minute on each side of that.
 `ManyRestarts.LeaveNothingBehindUnderARetentionLimit` and `LongStall.MayEndWithAMessageThatTheOthersLostHoursAgo` test the two sides.
 
+With all that fixed, six hours still had 8% more. The heap in use, sampled between checkpoints, rose by about 80 bytes a second, and the difference of two heap profiles named the cause: the injector kept every repeat of a fault that waits for a frame. It now keeps each once.
+The allocator also held on to as much as 4 MB after a checkpoint, which is now given back.
+
 A resume also grew with the number of earlier resumes, since the outline kept each one's vehicle and identifiers. The 150th took 0.85 s of processor time, and takes 0.22 s now that an info leaves out what the next one repeats. About 2 kB is still added by each.
 
 ## Counters

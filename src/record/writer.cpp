@@ -1,5 +1,7 @@
 #include "record/writer.hpp"
 
+#include <malloc.h>
+
 #include "record/attempt_codec.hpp"
 #include "record/history_codec.hpp"
 #include "record/history_digest.hpp"
@@ -80,13 +82,19 @@ struct Writer::State {
 
   void begin_volume_if_due() {
     if (!keeping || from < file.began() + volume_length(keeping->span)) return;
+    file.begin_next(make_checkpoint(), *keeping);
+    // That took as much memory as all the rest of the run, and the allocator would keep an uneven part of it.
+    ::malloc_trim(0);
+  }
+
+  [[nodiscard]] Checkpoint make_checkpoint() const {
     Checkpoint checkpoint;
     checkpoint.at = from;
     checkpoint.lives = carried.lives.named;
     checkpoint.begun = carried.lives.begun;
     checkpoint.digest = carried.digest.value();
-    keeping->fill(checkpoint);
-    file.begin_next(checkpoint, *keeping);
+    keeping.value().fill(checkpoint);
+    return checkpoint;
   }
 
   vehicle::Vehicle vehicle;

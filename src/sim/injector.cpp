@@ -198,9 +198,12 @@ wire::FrameFilter Injector::filter(const Fault& fault) const {
   };
 }
 
-wire::FaultTag Injector::remember(const Fault& fault) {
-  aimed_.push_back(fault);
-  return static_cast<wire::FaultTag>(aimed_.size() - 1);
+// A fault that repeats is kept once, but the wire must be able to tell its repeats apart.
+wire::FaultTag Injector::remember(Fault fault) {
+  fault.at = {};
+  const auto index = static_cast<wire::FaultTag>(std::ranges::find(aimed_, fault) - aimed_.begin());
+  if (index == aimed_.size()) aimed_.push_back(fault);
+  return index * kTagsOfAFault + aims_++ % kTagsOfAFault;
 }
 
 record::Fault Injector::line(const Fault& fault) const {
@@ -222,7 +225,7 @@ record::Fault Injector::line(const Fault& fault) const {
 
 void Injector::on_hit(const wire::Hit& hit) {
   if (hit.tag == kUnlisted) return;
-  const Fault& fault = aimed_.at(hit.tag);
+  const Fault& fault = aimed(hit.tag);
   if (fault.kind == FaultKind::crash) return;
   record::Fault noted = line(fault);
   noted.at = hit.at;
@@ -234,13 +237,13 @@ void Injector::on_hit(const wire::Hit& hit) {
 }
 
 void Injector::on_kill(const wire::Kill& kill) {
-  if (kill.tag != kUnlisted && aimed_.at(kill.tag).segment) {
-    Fault fault = aimed_[kill.tag];
+  if (kill.tag != kUnlisted && aimed(kill.tag).segment) {
+    Fault fault = aimed(kill.tag);
     fault.mid_frame = false;
     strike_device(fault);
     return;
   }
-  if (contains(engine_.alive(), kill.node)) crash(kill.node, aimed_.at(kill.tag));
+  if (contains(engine_.alive(), kill.node)) crash(kill.node, aimed(kill.tag));
 }
 
 }  // namespace kestrel::sim
