@@ -25,3 +25,11 @@ We read the frames of 14 slow climbs, from these searches and three smaller ones
 
 Without the deliveries of that last row, the six slowest climbs come to 2.2, 2.2, 2.3, 3.6, 4.0 and 4.8 ms.
 A pause can last about 15 ms before its node is removed. So no search can be relied on to stay under 4 ms until no deadline is missed at all.
+
+## Searched again
+
+Letting every member object to another log took 27 of 64 climbs with one bus out past 2 ms (`--seed 3`). All nodes sent the same objection, so nobody acknowledged it, and each took itself for cut off.
+No test had noticed. With that fixed, the same 64 climbs reach 1.95 ms.
+
+On a build in between, one climb took 5.7 ms beside a dead bus, by a cause that nothing has fixed. A computer stood after a pause of 0.4 ms, while a second had another log and a third was paused, so the group needed a carry.
+The present build's frames differ, and that input passes. So 2 ms beside a dead bus is what these searches find, and no guarantee.
