@@ -45,3 +45,11 @@ That cures `burst-after-a-cut-and-a-pause` on 4 of 4 failing seeds, and `carry-a
 - **A removal whose 20 ms have nearly run out** when a further fault costs the quorum. A founding needs at least one sync.
 
 A computer that has itself been paused or has babbled does know that it may have missed frames, so it now steps out under a jam even if it is among the first majority.
+
+## Two regressions that the whole suite found
+
+The new refill leaves a slow bus idle sooner, so in `slow-eras` a returning computer now speaks in the middle of a skip of eras. The caller then shortened its skip, lacked that computer's backing, and began again 47 ms later.
+Rejoins were late on 17 of 150 seeds, against none. Three changes together leave none again. A skip is finished once it has begun (13 of 120 by itself). A caller that has skipped too little calls again at once (17 of 150 with both, since a latecomer's snapshot then delayed the founder's rinse).
+And on a slow bus no snapshot is sent while joiners are rinsing for the first view, unless its beats are short: there, that too made `forgetful-voter` late. Announcing no disks before that view left 7 of 150, but made rejoins late on every seed of `forgetful-voter`, so it is out.
+
+The analysis now counts the announcements that a late beat can cause, which cost the first DBC example its proof by 0.3 ms. On a quiet bus, a sporadic stream therefore no longer waits for its sender's slot. No shipped vehicle's plan changes.

@@ -388,3 +388,16 @@ A model that wrote none of the code read every change to the tests from 760a1034
 | Four mutants | Three follow rewritten lines. `a-page-stops-at-each-hole` had become harmless, and has a new wrong line. This reading did not run them. |
 | Marks and pins that went or fell, the stock campaign's seeds, and the stepped clock in the guest | Stricter. |
 | The pool's tests, `test_kept_files.py`, and the order of `scripts/test` | As strict or stricter. The refusal of `--pool --resume` went because that now works. |
+
+## After the planner, the refill and the objections met
+
+These await a second reader.
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_more_urgent_class_does_not_lengthen…` | Its burst has 76 messages, for 60. | It needs a missed deadline, and the planner now meets that of 60 to 70. |
+| `mute-needs-a` | The known breach is `correct-removed`, and was `correct-excluded`. | The same node loses its place, 4 ms later. |
+| `lists-starve-the-refill-of-six` | **A known loss again.** | It had kept its data by its seed: 23 of 30 other seeds lost before the last change to objections, and 26 after. |
+| `inquiries-starve-the-refill` | **Pinned again:** one needless restart. | Buses that keep failing restart the group on about half of its seeds. |
+| `swaps-new-disk-flaps-slowly` | **Pinned again:** 28 refusals. | Not traced. It has had none, 11 and 28 on three builds. |
+| `campaign.seed-109`, `seed-129` | **New pins:** 30 and 6 refusals beside swapped disks. | They came with the stream of pages, and are not traced. |

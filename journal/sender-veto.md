@@ -115,9 +115,12 @@ This one (a model too) drew vehicles with up to nine computers, and turned any f
 | cause | cure |
 | --- | --- |
 | With five computers or more, spare vouches outrank the vetoes, and the readers' wait ran out meanwhile. | A vouch prolongs the wait, as urgent data did. A node that disowns a frame also objects. |
-| A beat or a page was read as data. Nobody with a right log had sent a message, so nobody objected. | Every member objects to another log. That removes a condition, and the worst case is the same one frame. |
+| A beat or a page was read as data. Nobody with a right log had sent a message, so nobody objected. | A member objects if it has lately sent a frame of any kind. |
 | A deadline ended the wait before more than f had vetoed. | A computer that vouches for another log counts among those. Vetoes now rank from the first node after the computers, so the first one is news. |
 
 Counting the computers without changing the ranks left 23 of 2,832 fresh aims, 21 of them on `sporadic` and `loop-rates`, which put their vouches off to save the bus. The ranks cured all of those but one, and then none of 2,306 more was delivered.
 We did not let the wait outlast a deadline: any node that misses a frame objects, so that would cost deadlines within the bound. Nor did we give objections f + 1 identifiers, which would count the dissenters sooner, and add 0.1 ms to attitude's worst case.
 Of 10,000 campaign seeds from 1400000000, 137 fail both before and after the first two cures and the count, with 4 cured and 4 new.
+
+At first we let every member object, and thought that it cost nothing. The adversary then had 27 of 64 climbs beside a dead bus over 2 ms: the odd computer crashed, the other 47 nodes all sent the objection, and nobody acknowledged it.
+So quiet members do not object, and an objection that is not acknowledged is dropped.

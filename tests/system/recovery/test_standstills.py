@@ -4,7 +4,6 @@ import re
 
 import pytest
 from inputs import VEHICLES
-from known import known_breach
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 
 
@@ -158,7 +157,6 @@ def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, tmp_path):
     assert not late
 
 
-@pytest.mark.known_failure("the wait for an old plan's members (K14)", "recovery/rejoin-time")
 def test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on(simulate, tmp_path):
     computers = [f"c{n}" for n in range(7)]
     vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
@@ -167,8 +165,7 @@ def test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on(si
         faults = fault("power_cycle", 179, for_ms=6), crash("c0", at_ms, restart_after_ms=74)
         summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
         verdicts.add(summary["promises"]["recovery"]["verdict"])
-    with known_breach():
-        assert verdicts == {"held"}
+    assert verdicts == {"held"}
 
 
 @pytest.fixture

@@ -52,7 +52,7 @@ def test_outcomes_in_the_last_instant_of_a_part_count(kestrel, six, tmp_path):
 
 def test_a_more_urgent_class_does_not_lengthen_the_graces_of_earlier_parts(kestrel, tmp_path):
     tick = stream("tick", "a", 2.5, "fast", offset_ms=0, bytes=1)
-    image = stream("image", "camera", 1000, offset_ms=105, burst=60)
+    image = stream("image", "camera", 1000, offset_ms=105, burst=76)
     plain = write_vehicle(tmp_path, ["a", "b", "c"], ["camera"], tick, image)
     first = changed(plain, tmp_path / "first.toml", "control = 10", "fast = 4\ncontrol = 10")
     later = changed(first, tmp_path / "later.toml", "fast = 4", "faster = 3\nfast = 4")
