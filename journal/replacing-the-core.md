@@ -76,7 +76,7 @@ If three flips and a CRC collision mislead a majority, wrong bytes are delivered
 ## What is given up
 
 The promises now weaken five clauses: crosswise links, moving cuts, misread frames, one-bus babblers and refill speed.
-The customer demands none of them. It does demand surviving one bad bus, bursts of 50 and honest `late` flags, so those must not be reworded.
+The requirements demand none of them. They do demand surviving one bad bus, bursts of 50 and honest `late` flags, so those must not be reworded.
 
 ## The alternatives
 
@@ -93,9 +93,9 @@ The customer demands none of them. It does demand surviving one bad bus, bursts 
 
 **Vouching on two stock controllers, with one active bus.** It needs no gates, and is closest to spacecraft practice: ECSS-E-ST-50-15C leaves CAN unchanged [1], and
 SpaceCAN, which follows it, chooses one active bus by heartbeat [2]. It would be just as safe. But with no verdict, a last-bit error and a sender's crash exclude every node that differs from the computers.
-That is the customer's first named failure. A change of bus would also miss 2 ms.
+That is the first failure that the requirements name. A change of bus would also miss 2 ms.
 
-## Is it what the customer asked for?
+## Does it meet the requirements?
 
 It is closer in structure. CANELy combines standard controllers with added FPGA logic, was proposed for spacecraft [3], and has redundant media [4].
 Dropping a node whose state differs is how TTP/C keeps membership [5].

@@ -61,7 +61,7 @@ covers the quiet ones and none counts if it fails, and that a failure which is f
 ## A second round
 
 With processes, the kernel had 48% of the samples. In one process, listeners had half of the instructions, about 650 for each data frame, and no line of theirs had over 1%.
-So this round took only what stood out of that. Gains in processor time are from builds that ran together on one core of a busy machine, with the folder in memory, in six pairs.
+So we took only what stood out of that. Gains in processor time are from builds that ran together on one core of a busy machine, with the folder in memory, in six pairs.
 
 | change | gain by itself |
 | --- | --- |
@@ -76,7 +76,7 @@ Training eight folders without optimising them as one gained only 1.03, and took
 
 These are all the runs of a comparison on a 32-core machine, in wall seconds. Its host kept it waiting for a core during the first run of each, and the second of 0.5.0.
 
-| | 0.5.0 | after this round | ratio of medians | aim |
+| | 0.5.0 | with these patches | ratio of medians | aim |
 | --- | --- | --- | --- | --- |
 | A process for each node, one core | 4.11, 2.93, 2.96 | 3.26, 2.25, 2.43 | 1.22 | 1.6 |
 | One process | 2.94, 2.13, 2.07 | 1.49, 1.13, 1.27 | 1.67 | 2.3 |
@@ -86,5 +86,5 @@ These are all the runs of a comparison on a 32-core machine, in wall seconds. It
 | Python programs | 10.3, 8.0, 8.7 | 9.3, 7.1, 8.1 | 1.07 | 1.5 |
 | A campaign of 200, 4 cores | 8.1, 5.8, 6.3 | 7.5, 6.1, 6.5 | 0.97 | 1.2 |
 
-Every aim is missed. Before this round the first three ratios were 1.18, 1.69 and 1.20, so this comparison cannot tell the round's gain from its noise.
+Every aim is missed. Before these patches the first three ratios were 1.18, 1.69 and 1.20, so this comparison cannot tell their gain from its noise.
 CAN FD and checkpoints had meanwhile added 3% to the instructions. Standing loads, reacting to named streams, a fork server and a fleet's syncs were not tried.

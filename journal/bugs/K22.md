@@ -1,6 +1,6 @@
 # K22: a test of unjudged deadlines rested on timing
 
-**Found by** the developers, and again when this round's fixes moved the first frames.
+**Found by** the developers, and again when the fixes for 0.5.0 moved the first frames.
 
 **How it showed.** With noise from time 0, the first millisecond was sometimes within the bound. It was then rightly judged, and the tests that expect `not judged` failed.
 

@@ -1,6 +1,6 @@
 # bus-health-never-tells-a-restarted-node
 
-**Found by** a tester of this round's fixes (a model).
+**Found by** a tester of the fixes for 0.5.0 (a model).
 
 **How it showed.** While one computer's transmitter was bad on bus b, a node that restarted was never told.
 

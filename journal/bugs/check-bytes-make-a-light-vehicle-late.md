@@ -1,6 +1,6 @@
 # check-bytes-make-a-light-vehicle-late
 
-**Found by** a tester of this round's fixes (a model). K11's check caused it.
+**Found by** a tester of the fixes for 0.5.0 (a model). K11's check caused it.
 
 **How it showed.** Eighteen sensors with two bytes each, on one tick, took 2.51 ms of their 2 without a fault. They had taken 1.91.
 

@@ -1,6 +1,6 @@
 # decode-misses-a-wrapped-late-flag
 
-**Found by** a tester of this round's fixes (a model).
+**Found by** a tester of the fixes for 0.5.0 (a model).
 
 **How it showed.** After an outage of a whole wrap, `decode` called a message timely that every member had flagged.
 

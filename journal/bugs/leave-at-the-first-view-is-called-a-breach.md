@@ -1,6 +1,6 @@
 # leave-at-the-first-view-is-called-a-breach
 
-**Found by** a tester of this round's fixes, a model that did not write the code. The fix of leave-from-on-excluded-is-called-a-breach caused it.
+**Found by** a tester of the fixes for 0.5.0, a model that did not write the code. The fix of leave-from-on-excluded-is-called-a-breach caused it.
 
 **How it showed.** A program left from `on_start` or its first `on_view`, and then submitted. The right refusal was called a breach, or its next life was taken for a leaver.
 

@@ -1,6 +1,6 @@
 # leaver-excluded-before-a-submits-refusal
 
-**Found by** a tester of this round's fixes (a model).
+**Found by** a tester of the fixes for 0.5.0 (a model).
 
 **How it showed.** A leaver that submits from `on_accept` was told `excluded` between that submit and its refusal, and the run failed `leave-excluded`.
 

@@ -1,6 +1,6 @@
 # overtaking-refill-starves-the-clock
 
-**Found by** a tester of this round's fixes (a model). The refill's third rank caused it.
+**Found by** a tester of the fixes for 0.5.0 (a model). The refill's third rank caused it.
 
 **How it shows.** Five of seven disks are replaced within half a second. Urgent messages that take 1.8 of 4 ms are then flagged `late`, and `clock_error` is none.
 

@@ -1,6 +1,6 @@
 # porting-flags-not-measured
 
-**Found by** a tester of this round's fixes (a model).
+**Found by** a tester of the fixes for 0.5.0 (a model).
 
 **How it showed.** Built with the flags in `docs/porting.md`, a sensor took 65,112 bytes of flash, where the page said 64 kB.
 

@@ -1,6 +1,6 @@
 # second-babble-delivers-twice
 
-**Found by** a tester of the wire (a model). It is older than this round's changes.
+**Found by** a tester of the wire (a model). It is older than the changes for 0.5.0.
 
 **How it showed.** A node without a guardian babbled its recent frames for 2 ms, again and again, and every member delivered an old message twice.
 

@@ -1,6 +1,6 @@
 # swaps-beside-a-pause-lose-data (fixed; two related inputs are open)
 
-**Found by** a tester of this round's fixes (a model). It lost accepted messages at 10 of 12 seeds, and at 1 of 12 before those fixes.
+**Found by** a tester of the fixes for 0.5.0 (a model). It lost accepted messages at 10 of 12 seeds, and at 1 of 12 before those fixes.
 
 **How it showed.** Five disks are replaced 93 ms apart, and the last old holder is paused once for 15 ms. After the sender of a page was swapped, no refill frame passed for 48 ms.
 
@@ -20,7 +20,7 @@ The same 51 of 3,000 campaign seeds fail before and after. No identifier moves.
 Pressing after any lost disk's last page cured 8 for 6, but changed 482 of the campaign's runs for 68.
 
 **Open.** Two inputs have a computer that keeps dropping out, and lose as before. Neither was traced to one cause.
-In `last-holder-restarts` (12 of 12 seeds; 6 of 10 before this round's fixes) the holder of the last copies is away for 56 of its last 73 ms.
+In `last-holder-restarts` (12 of 12 seeds; 6 of 10 before the fixes for 0.5.0) the holder of the last copies is away for 56 of its last 73 ms.
 In `new-disk-flaps-slowly` (6 of 12; 1 of 10 before) the first new disk rejoins every 800 ms at 125 kbit/s.
 
 **Tests.** `test_the_last_holder_is_paused_between_two_swaps`, `test_another_holder_goes_on_where_the_sender_died`, `test_the_census_between_two_lists_of_needs_waits_for_no_backlog`.

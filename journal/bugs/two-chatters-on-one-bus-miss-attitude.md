@@ -1,6 +1,6 @@
 # two-chatters-on-one-bus-miss-attitude
 
-**Found by** a tester of this round's fixes (a model).
+**Found by** a tester of the fixes for 0.5.0 (a model).
 
 **How it showed.** On bus b one link opened for 10 µs in every 129, and the whole bus dropped out for 1 µs in every 122. Bus a was faultless, and attitude took up to 2.3 ms.
 

@@ -1,6 +1,6 @@
 # Proving a part of the bound
 
-**Problem.** One proof against every fault at once covered no shipped vehicle. The customer's bound is omissions, crashes and a lost
+**Problem.** One proof against every fault at once covered no shipped vehicle. The required bound is omissions, crashes and a lost
 bus, so that became a fault model of its own, `crashes`, with a `[proof]` table to name what a vehicle is meant to pass.
 
 ## For the same plan

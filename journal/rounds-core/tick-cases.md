@@ -76,7 +76,7 @@ With all this charged, 5,000 runs of `campaign --proof` had no failure. They wer
 A sender withholds a control frame that two flips could turn into a message. That is no fault of the model, so k does not cover it, and a
 withheld accept costs an election. A strict worst case would have to charge that to every round, and then to the election's own frames, without
 end. But these frames are hashes of the history, so no fault can choose them: an active sender withholds fewer than one in a million. That is
-a hundredth of the brief's error rate, which exceeds k far more often. So the bounds leave it out, and `analyze` says so.
+a hundredth of the required error rate, which exceeds k far more often. So the bounds leave it out, and `analyze` says so.
 
 A frail sender withholds one accept in 2,000. Within the bound no sender fails often enough to turn frail on the good bus. A receiver can, if
 k is 2 or more, every window has its errors, and the bus is so idle that a window has fewer than 9k frames.

@@ -6,7 +6,9 @@
 
 namespace kestrel::can {
 
-// Firmware leaves CAN FD out, unless it asks for it.
+// KESTREL_CAN_FD lets firmware send and receive CAN FD frames. It is off because that code takes flash which
+// a classic vehicle has no use for. Turn it on if the vehicle has a `data_bitrate`. See
+// journal/fd-in-the-core.md.
 #if defined(KESTREL_FIRMWARE) && !defined(KESTREL_CAN_FD)
 inline constexpr bool kWithFd = false;
 #else

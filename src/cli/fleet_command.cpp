@@ -149,6 +149,8 @@ class FleetCommand final : public Command {
   std::vector<std::string> scenario_files_;
   std::optional<std::string> shard_;
   PoolArguments pool_;
+  // A standby spares a vehicle the replay after its machine fails. It is off because it takes twice the
+  // cores. Turn it on for long paced flights. See journal/pool.md.
   bool standby_ = false;
   FleetKinds kinds_;
   std::set<int> resumed_;

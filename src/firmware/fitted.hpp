@@ -5,6 +5,9 @@
 
 namespace kestrel::firmware {
 
+// KESTREL_STOCK_ADAPTERS adds the rules for controllers that cannot abort a frame. It is off so that other
+// firmware does not carry them. Turn it on only if the vehicle has `adapter = "stock"`. See
+// journal/stock-adapters.md.
 #ifdef KESTREL_STOCK_ADAPTERS
 template <class Stack>
 using Fitted = protocol::core::OnStockAdapter<Stack>;

@@ -48,8 +48,9 @@ double lag_ms(const Json& run) { return run.value("worst_lag_us", 0.0) / 1000; }
 void print_lag(const Json& fleet) {
   if (!fleet.contains("worst_lag_us")) return;
   const Json& worst = *std::ranges::max_element(fleet["runs"], {}, lag_ms);
-  fmt::print("Lag behind the wall clock: at worst {:.1f} ms, in {}, and {} us at the 99th percentile.\n",
-             lag_ms(worst), worst["folder"].get<std::string>(), fleet["counters"]["lag_p99_us"].dump());
+  fmt::print("Lag behind the wall clock: at worst {:.1f} ms, in {}, and {:.1f} ms at the 99th percentile.\n",
+             lag_ms(worst), worst["folder"].get<std::string>(),
+             fleet["counters"].value("lag_p99_us", 0.0) / 1000);
   if (fleet["lagging"] == 0) return;
   fmt::print(
       "The fleet could not keep up with real time: {} of its vehicles fell over {} ms behind. That changes "

@@ -77,6 +77,16 @@ def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, envir
     assert (folder / "run.xml").exists() and (folder / "campaign.xml").exists()
 
 
+def test_the_cpp_program_builds_and_runs_as_it_is_printed(root, binary, environment, history_of, tmp_path):
+    folder = shutil.copytree(root / "examples/python", tmp_path / "example")
+    source, commands = re.findall(r"```\w+\n(.*?)```", (root / "docs/api.md").read_text(), re.DOTALL)[:2]
+    (folder / "echo.cpp").write_text(source)
+    built = environment | {"PKG_CONFIG_PATH": binary.parent}
+    subprocess.run(["bash", "-ec", commands], cwd=folder, env=built, check=True, timeout=600)
+    reading, echo, *_ = history_of(folder / "run", "--event", "deliver", "--node", "fc-a")
+    assert (echo["stream"], echo["data"]) == ("heater.state", reading["data"])
+
+
 @needs_fmi
 def test_the_reaction_wheel_runs_as_it_is_printed(root, binary, environment, tmp_path):
     folder = shutil.copytree(root / "examples/reaction_wheel", tmp_path / "example")

@@ -54,8 +54,8 @@ def test_run_warns_of_a_vehicle_that_is_not_proved(kestrel, tmp_path):
 def test_run_says_what_is_proved_of_kestrel_9(kestrel, root, tmp_path):
     options = ["--in-process", "--duration", 0.01, "--out", tmp_path / "run"]
     warning = kestrel("run", root / "vehicles/kestrel-9.toml", *options).stderr
-    assert "only tested for the whole bound" in warning
-    assert 'its times are proved for faults "few-crashes" with k = 2 in 10 ms and f = 2' in warning
+    assert "still judged by its whole [bound]" in warning
+    assert 'deadlines are proved for faults "few-crashes" with k = 2 in 10 ms and f = 2' in warning
 
 
 def test_an_idle_vehicle_of_four_nodes_is_proved_and_told_what_that_leaves_out(kestrel, tmp_path):
@@ -235,7 +235,7 @@ def test_a_proof_changes_nothing_in_a_run_but_its_warning(kestrel, root, tmp_pat
         histories.append(kestrel("history", tmp_path / name).stdout)
     assert histories[0] == histories[1]
     assert (
-        'proved for faults "crashes" with k = 0 in 10 ms and f = 0, and only tested for the whole' in warning
+        'proved for faults "crashes" with k = 0 in 10 ms and f = 0. Runs are still judged' in warning
     )
 
 
