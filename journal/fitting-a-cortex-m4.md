@@ -66,6 +66,11 @@ A sensor took 60,691 bytes of flash and 31,040 of RAM.
 | 16 kB of RAM | [A chain of a quarter the length](../experiments/cortex-m4) | 24.9 kB. 9 of 400 campaign runs failed, against 8. Not kept: it is far from the goal, and senders would stop at 32 unconfirmed frames. |
 | 40 kB of flash | [A sensor that cannot fetch](../experiments/cortex-m4) | 54.1 kB, and outcomes are lost. The plan is 16 kB of that. Without other nodes' queues, rates and ticks it would be 5 kB less, by arithmetic. |
 
+## The plan as a constant
+
+With `-DKESTREL_CONSTANT_PLAN` the compiler folds the plan into the code. By itself, that takes 1.5 kB from a sensor's flash, and 2 to 6% from each step's instructions.
+It stays a switch because the simulator must choose its plan at run time.
+
 ## What failed, and what is left
 
 - `-O2` for the outbox gained nothing. For every file that a computer polls it gained under 100 instructions, for 11 kB.

@@ -65,6 +65,9 @@ Reading the code beside those two turned up three more, none of which the machin
 Nothing needed fixing. The 20,000 seeds were 7.18 vehicle-hours, and 1,278 of them failed on the protocol of the day,
 which made the comparison a better one.
 
+These times were measured once, before 0.2.0, on machines of 4 cores, without copying and merging. A campaign of 20,000 seeds took 216.6 s on one and 29.6 s on eight,
+and a fleet of 64 took 68.5 s and 8.2 s. One Kestrel-9 over four machines ran at about a tenth of real time.
+
 The eight shards took from 19.7 to 29.6 s, 24.9 s on average. The spread came mostly from the machines: one and the
 same short shard took from 1.9 to 2.7 s on them, and the machine that ran the whole campaign took 2.1 s for it. So 91%
 is one sample, and a different draw of machines could put it on either side of 90%. The fleet's speed-up is above 8

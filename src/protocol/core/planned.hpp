@@ -1,7 +1,9 @@
 // How the core's parts hold the plan.
 //
 // Firmware that is compiled with KESTREL_CONSTANT_PLAN takes it from the header that `kestrel plan` prints.
-// The compiler then folds it into the code, which is smaller and quicker.
+// The compiler then folds it into the code, which saves 1.5 kB and 2 to 6% of the instructions. It is off
+// because the simulator chooses its plan at run time. Turn it on for firmware that has one plan. See
+// journal/fitting-a-cortex-m4.md.
 #pragma once
 
 #include "protocol/core/plan.hpp"

@@ -234,9 +234,7 @@ def test_a_proof_changes_nothing_in_a_run_but_its_warning(kestrel, root, tmp_pat
         warning = kestrel("run", vehicle, "--in-process", "--duration", 0.2, "--out", tmp_path / name).stderr
         histories.append(kestrel("history", tmp_path / name).stdout)
     assert histories[0] == histories[1]
-    assert (
-        'proved for faults "crashes" with k = 0 in 10 ms and f = 0. Runs are still judged' in warning
-    )
+    assert 'proved for faults "crashes" with k = 0 in 10 ms and f = 0. Runs are still judged' in warning
 
 
 def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
