@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench.hpp"
+#include "protocol/core/order/machine.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::protocol::core {
@@ -38,6 +39,22 @@ TEST_F(Stands, OneWithoutALogSeeksNoNewEraJustAfterAQuestion) {
   const Nanos asked_at = bench.now();
   ASSERT_TRUE(passes(bench, Format::hello));
   EXPECT_GE(bench.now() - asked_at, 2 * bench.plan().timing.hello);
+}
+
+// A carrier in the other term counts on it to vouch for nothing more.
+TEST_F(Stands, OneThatAbstainsGetsNoVoteFromARequestInAnotherTerm) {
+  bench.holds = [](const Passage& /*one*/) { return false; };
+  ASSERT_TRUE(passes(bench, Format::join));
+  const std::size_t from = bench.passed.size();
+  std::vector<std::byte> memory(1 << 16);
+  Arena arena(memory);
+  Machine founded(bench.plan(), arena);
+  founded.begin(bench.eras.back(), std::ranges::find_if(bench.passed, &Passage::is_founding)->frame);
+  bench[1].hear(kInvitation.frame(bench.plan().id(Kind::carry, 0), {founded.term() ^ 1}, founded.term()));
+
+  const auto its_vouch = [](const Passage& one) { return one.from == 1 && one.is_vouch(); };
+  ASSERT_TRUE(bench.run_until([&] { return bench.count(its_vouch, from) > 0; }));
+  EXPECT_EQ(bench.count([](const Passage& one) { return one.from == 1 && one.is(Format::join); }, from), 1);
 }
 
 TEST(Stand, EndsInACarryAlthoughManySendersSumUpAnotherLog) {
