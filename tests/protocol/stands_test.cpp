@@ -52,8 +52,7 @@ TEST_F(Stands, OneThatAbstainsGetsNoVoteFromARequestInAnotherTerm) {
   founded.begin(bench.eras.back(), std::ranges::find_if(bench.passed, &Passage::is_founding)->frame);
   bench[1].hear(kInvitation.frame(bench.plan().id(Kind::carry, 0), {founded.term() ^ 1}, founded.term()));
 
-  const auto its_vouch = [](const Passage& one) { return one.from == 1 && one.is_vouch(); };
-  ASSERT_TRUE(bench.run_until([&] { return bench.count(its_vouch, from) > 0; }));
+  ASSERT_TRUE(bench.gather());
   EXPECT_EQ(bench.count([](const Passage& one) { return one.from == 1 && one.is(Format::join); }, from), 1);
 }
 
