@@ -22,12 +22,10 @@ struct Saving {
 };
 constexpr double kLeastRelief = 0.005;
 constexpr double kOverstrained = 0.92;
-constexpr double kFailing = 0.97;  // from here on many runs miss deadlines without a fault
 constexpr auto kSavings = std::to_array<Saving>({
     {&Choices::beats_wait, kStrained},             // slower messages take up to half a beat longer
     {&Choices::urgent_data_waits, kOverstrained},  // urgent messages have less time left for faults
     {&Choices::rare_life_signs, kOverstrained},    // and so has a removal
-    {&Choices::more_short_forms, kFailing},        // snapshots are longer
 });
 
 }  // namespace
@@ -54,20 +52,6 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     const double eased = strain_with(choices);
     choices.*choice = eased + kLeastRelief <= strain;
     if (choices.*choice) strain = eased;
-  }
-  // The last resort is a longer beat, which lengthens every timeout. Each of these either divides the time
-  // that a removal counts, or keeps some beats on the ticks.
-  const Nanos usual = beat_of(vehicle);
-  const Nanos counted = vehicle.bound.removal - plain.plan_.timing.confirm;
-  for (const Nanos beat : {counted / 6, usual * 4 / 3, counted / 5, counted / 4, 2 * usual}) {
-    if (strain <= kFailing || beat <= usual || beat > counted / 3 || vehicle.hardware.is_stock()) continue;
-    Choices tried = choices;
-    tried.beat = std::chrono::floor<std::chrono::microseconds>(beat);
-    tried.beats_wait = tried.rare_life_signs = true;
-    if (const double eased = strain_with(tried); eased + kLeastRelief <= strain) {
-      choices = tried;
-      strain = eased;
-    }
   }
   return choices;
 }

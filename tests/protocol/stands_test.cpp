@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "bench.hpp"
-#include "protocol/core/order/machine.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::protocol::core {
@@ -39,21 +38,6 @@ TEST_F(Stands, OneWithoutALogSeeksNoNewEraJustAfterAQuestion) {
   const Nanos asked_at = bench.now();
   ASSERT_TRUE(passes(bench, Format::hello));
   EXPECT_GE(bench.now() - asked_at, 2 * bench.plan().timing.hello);
-}
-
-// A carrier in the other term counts on it to vouch for nothing more.
-TEST_F(Stands, OneThatAbstainsGetsNoVoteFromARequestInAnotherTerm) {
-  bench.holds = [](const Passage& /*one*/) { return false; };
-  ASSERT_TRUE(passes(bench, Format::join));
-  const std::size_t from = bench.passed.size();
-  std::vector<std::byte> memory(1 << 16);
-  Arena arena(memory);
-  Machine founded(bench.plan(), arena);
-  founded.begin(bench.eras.back(), std::ranges::find_if(bench.passed, &Passage::is_founding)->frame);
-  bench[1].hear(kInvitation.frame(bench.plan().id(Kind::carry, 0), {founded.term() ^ 1}, founded.term()));
-
-  ASSERT_TRUE(bench.gather());
-  EXPECT_EQ(bench.count([](const Passage& one) { return one.from == 1 && one.is(Format::join); }, from), 1);
 }
 
 TEST(Stand, EndsInACarryAlthoughManySendersSumUpAnotherLog) {

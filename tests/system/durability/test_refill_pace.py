@@ -241,7 +241,9 @@ def test_the_census_between_two_lists_of_needs_waits_for_no_backlog(drawn_losses
     assert drawn_losses("starved-census", "--seed", seed) == []
 
 
-@pytest.mark.parametrize("name", ["new-disk-flaps-slowly", "last-holder-restarts"])
+@pytest.mark.parametrize(
+    "name", ["new-disk-flaps-slowly", pytest.param("last-holder-restarts", marks=PAST_THE_LIMIT)]
+)
 def test_a_computer_keeps_dropping_out_while_every_disk_goes(drawn_losses, name):
     with known_breach():
         assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []

@@ -70,8 +70,6 @@ class Membership {
   [[nodiscard]] Intent intent() const { return intent_; }
   [[nodiscard]] bool has_log() const { return state_ != State::no_log; }
   [[nodiscard]] bool belongs() const { return state_ >= State::asking; }
-  [[nodiscard]] bool asks() const { return state_ == State::asking; }
-  [[nodiscard]] Position asked_at() const { return asked_at_; }
   [[nodiscard]] bool is_member() const { return state_ == State::member; }
   [[nodiscard]] bool refuses() const { return intent_ != Intent::stay; }
   [[nodiscard]] bool leaves() const { return intent_ >= Intent::leave; }
