@@ -82,3 +82,7 @@ Three more rules were tried.
 The 11.44 ms above owes nothing to the cures: [that input](../experiments/worst-attitude/short-babble.toml) takes as long without them. One computer is away, and a second is behind after a cut of 0.1 ms.
 A third babbles its own frames for 0.4 ms, and comes out with another log, probably because a babbler is not told of the frames that it has sent. It is correct again and not *behind*, so the run is within the bound, but only a carry can go on.
 A crash during the carry prolongs it. The 5.7 ms beside a dead bus had the same shape, so that mechanism remains, although its input now takes 1.08 ms.
+
+## The figures at cdf428d9
+
+The same 64 climbs reach 1.53 ms under `crashes`, 3.80 ms with one bus out, and 6.30 ms under the whole bound. So the second aim is missed too, by one climb. The next slowest takes 1.95 ms.
