@@ -3,6 +3,7 @@
 
 usage: bench/pool.py [--seeds N] [--cores N] FAULT...
 Each machine is a network namespace with --cores cores. A fault strikes the server that leads the job's queue.
+An `uneven` cut parts it from one server 0.6 s before the other, so that one is behind in the elections.
 """
 
 import argparse
@@ -19,20 +20,20 @@ sys.path.insert(0, str(ROOT / "tests/system"))
 from pools import Machine, Pool, items_done  # noqa: E402
 
 KESTREL = Path(os.environ.get("KESTREL", ROOT / "build/release/kestrel"))
-FAULTS = "none", "worker", "death", "cut", "pause", "all", "all-disks", "storm", "storm-disks"
+FAULTS = "none", "worker", "death", "cut", "uneven", "pause", "all", "all-disks", "storm", "storm-disks"
 
 
-def leader_of(pool: Pool) -> Machine:
+def leader_of(pool: Pool, role: str) -> Machine:
     def latest(machine: Machine) -> list[str]:
         log = (machine.folder / "server/server.log").read_text()
-        return re.findall(r"(\S+) \[INF\] JetStream cluster new consumer leader", log)[-1:]
+        return re.findall(rf"(\S+) \[INF\] JetStream cluster new {role}", log)[-1:]
 
     return max(pool.servers, key=latest)
 
 
-def strike(pool: Pool, fault: str, cores: int) -> Iterator[float]:
+def strike(pool: Pool, fault: str, cores: int, role: str = "consumer leader") -> Iterator[float]:
     """Yields the seconds to wait between its steps."""
-    victim = leader_of(pool)
+    victim = leader_of(pool, role)
     disk = "lost" if fault.endswith("disks") else "kept"
     if fault == "worker":
         next(machine for machine in pool.servers if machine is not victim).die()
@@ -41,6 +42,14 @@ def strike(pool: Pool, fault: str, cores: int) -> Iterator[float]:
     elif fault == "cut":
         victim.link("down")
         yield 25
+        victim.link("up")
+    elif fault == "uneven":
+        behind = next(machine for machine in pool.servers if machine is not victim)
+        victim.route_to(behind, "down")
+        yield 0.6
+        victim.link("down")
+        yield 40
+        victim.route_to(behind, "up")
         victim.link("up")
     elif fault == "pause":
         victim.pause()

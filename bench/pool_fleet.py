@@ -2,8 +2,8 @@
 """Flies a paced fleet on three servers on this machine, under a fault, and checks every history.
 
 usage: bench/pool_fleet.py [--vehicles N] [--standby] [--inject] FAULT...
-The faults are those of bench/pool.py. With --inject, vehicles get faults by hand throughout, and each that
-was confirmed must be in the history exactly once.
+The faults are those of bench/pool.py, and strike the server that leads the stream of deeds. With --inject,
+vehicles get faults by hand throughout, and each that was confirmed must be in the history exactly once.
 """
 
 import argparse
@@ -35,7 +35,7 @@ def trial(folder: Path, fault: str, options: argparse.Namespace) -> bool:
 
         def misbehave() -> None:
             time.sleep(STRUCK_AT)
-            for pause in strike(pool, fault, 2):
+            for pause in strike(pool, fault, 2, "stream leader for '.G > KEPT"):
                 time.sleep(pause)
 
         def inject() -> Counter[int]:

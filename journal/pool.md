@@ -159,7 +159,7 @@ The submitter replaces a queue that has been silent for 10 s. To try that, we cu
 | and with the marks below written every 60 s, in place of 10 | 4 of 59 | 27 s |
 
 In two of the first three, a quiet stream's election was the slow one, probably because a mark had just been written. Rarer marks gained nothing measurable, and we did not trace the last four.
-A standby must still wait for the election, since only the deed makes it the owner. So this remains a known issue.
+A standby must still wait for the election, since only the deed makes it the owner. [A later change](pool-elections.md) shortened the elections themselves.
 
 **What `pool status` asks.** The leader's list of replicas would not do, since it remembers the highest entry that each ever had, and so calls an empty server current.
 **We then asked each server for its own health, which was wrong too:** between its tries, a stuck server calls itself healthy. So a mark is written to each stream, and a server is up once it has stored them all.

@@ -1,9 +1,8 @@
 // How the commands that talk to a running bus name it.
 #pragma once
 
-#include <cstdlib>
-
 #include "cli/command.hpp"
+#include "link/token.hpp"
 
 namespace kestrel::cli {
 
@@ -12,9 +11,6 @@ inline Argument bus_argument(std::string& address) {
 }
 
 // From the environment, because every user of a machine can read a command line.
-inline std::string bus_token() {
-  const char* token = std::getenv("KESTREL_TOKEN");
-  return token != nullptr ? token : "";
-}
+inline std::string bus_token() { return link::given_token(); }
 
 }  // namespace kestrel::cli

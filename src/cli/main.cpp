@@ -9,6 +9,7 @@
 
 #include "cli/command.hpp"
 #include "junit/junit.hpp"
+#include "link/token.hpp"
 #include "os/fd.hpp"
 #include "os/inheritance.hpp"
 #include "os/output.hpp"
@@ -123,6 +124,7 @@ std::string take_status_file() {
 }  // namespace kestrel::cli
 
 int main(int argc, char** argv) {
+  kestrel::link::take_token_from_environment();
   const std::string status_file = kestrel::cli::take_status_file();
   const int status = kestrel::cli::exit_status_of(argc, argv);
   if (!status_file.empty()) std::ofstream(status_file, std::ios::app) << status << '\n';

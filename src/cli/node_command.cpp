@@ -53,7 +53,8 @@ class NodeCommand final : public Command {
       const os::FileLock lock = keeps_files ? take_disks(attachment.dir, computers, lineage) : os::FileLock();
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
       store::DiskGuard guard(attachment.dir, lineage);
-      link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
+      link::Launcher launcher(std::move(channel), attachment.for_nodes(welcome.node_key), setup, *deployment,
+                              names_);
       launcher.may_start = std::bind_front(&store::DiskGuard::admits, &guard);
       launcher.on_ended = [&](NodeId computer) { guard.vouch_for(computer, true); };
       for_each_node(computers, [&](NodeId computer) { guard.vouch_for(computer, false); });

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "link/token.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::link {
@@ -13,19 +14,24 @@ namespace {
 
 constexpr std::size_t kMostSilent = 256;
 constexpr std::chrono::seconds kGreetingPatience{10};
+// The text of the Hello that comes before the handshake, unless the peer has only the node key.
+constexpr const char* kHasToken = "token";
 
-bool read_greeting(Client& client, const std::string& token) {
+bool read_greeting(Client& client, const std::string& token, const std::string& node_key) {
   // Its time runs from when the bus first attends to it, since the handshake needs an answer.
   if (!std::exchange(client.heard, true)) client.came = WallClock::now();
   if (!client.peer.same_user && !client.channel.secured()) {
     const std::optional<Message> opening = client.channel.receive({});
     if (!opening) return false;
-    decode_hello(*opening);
-    client.channel.secure(Side::bus, token);
+    client.only_a_node = decode_hello(*opening).text != kHasToken;
+    client.channel.secure(Side::bus, client.only_a_node ? node_key : token);
   }
   const std::optional<Message> message = client.channel.receive({});
-  if (message) client.hello = decode_hello(*message);
-  return message.has_value();
+  if (!message) return false;
+  client.hello = decode_hello(*message);
+  if (client.only_a_node && client.hello.role != Role::node)
+    throw LinkError("the token is wrong: it is a key that only lets a node attach");
+  return true;
 }
 
 }  // namespace
@@ -51,6 +57,7 @@ Acceptor::Acceptor(const std::filesystem::path& folder)
 
 std::string Acceptor::open_tcp(const std::string& address, std::string token) {
   token_ = std::move(token);
+  node_key_ = make_node_key();
   tcp_ = listen_tcp(address);
   listening_[1] = loop_.on_readable(tcp_.get(), [this] { accept_from(tcp_); });
   return bound_address(tcp_);
@@ -67,7 +74,7 @@ void Acceptor::attend(std::chrono::milliseconds patience) {
 
 void Acceptor::hear(std::list<Stranger>::iterator stranger) {
   try {
-    if (!read_greeting(stranger->client, token_)) return;
+    if (!read_greeting(stranger->client, token_, node_key_)) return;
     greeted_.push_back(std::move(stranger->client));
   } catch (const LinkError& error) {
     stranger->client.turn_away(error.what());
@@ -126,7 +133,7 @@ std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& h
   constexpr const char* kSilent = "the bus does not answer";
   Channel channel(connect_to(address), kLongestWelcome);
   if (address.starts_with(kTcpScheme)) {
-    channel.send(encode(Hello{}));
+    channel.send(encode(Hello{.text = is_node_key(hello.token) ? "" : kHasToken}));
     channel.secure(Side::peer, hello.token);
     if (!channel.await_handshake(patience)) throw Unreachable(kSilent);
   }

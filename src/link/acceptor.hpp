@@ -14,6 +14,7 @@ struct Client {
   WallClock::time_point came;
   bool heard = false;
   Hello hello{};
+  bool only_a_node = false;  // it has the node key, and not the token
 
   // Sends the last message of a connection. The client may have left already.
   void answer(const Welcome& welcome);
@@ -27,6 +28,7 @@ class Acceptor {
   explicit Acceptor(const std::filesystem::path& folder);
   // Returns the address as it was bound.
   std::string open_tcp(const std::string& address, std::string token);
+  [[nodiscard]] const std::string& node_key() const { return node_key_; }
 
   // Accepts connections and reads greetings, waiting at most this long for anything to come.
   void attend(std::chrono::milliseconds patience);
@@ -51,6 +53,7 @@ class Acceptor {
   Fd tcp_;
   std::array<os::EventLoop::Watch, 2> listening_;
   std::string token_;
+  std::string node_key_;
   std::list<Stranger> silent_;
   std::list<Client> greeted_;
 };

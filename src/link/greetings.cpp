@@ -65,7 +65,7 @@ Hello decode_hello(Message message) {
 }
 
 std::string encode(const Welcome& welcome) {
-  json value{{"error", welcome.error}, {"text", welcome.text}};
+  json value{{"error", welcome.error}, {"text", welcome.text}, {"node_key", welcome.node_key}};
   if (const auto& setup = welcome.setup) {
     value["setup"] = {{"vehicle", vehicle::to_toml(setup->vehicle)},
                       {"protocol", setup->protocol},
@@ -77,7 +77,7 @@ std::string encode(const Welcome& welcome) {
 
 Welcome decode_welcome(Message message) {
   return parse(message, [](const json& value) {
-    Welcome welcome{value.at("error"), value.at("text")};
+    Welcome welcome{value.at("error"), value.at("text"), {}, value.value("node_key", "")};
     if (!value.contains("setup")) return welcome;
     const json& setup = value["setup"];
     welcome.setup = node::Setup{vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),

@@ -14,6 +14,10 @@ struct Attachment {
   std::filesystem::path dir{};  // KESTREL_DIR: the run folder that holds this machine's disks
   bool shared_memory = true;    // unless KESTREL_TRANSPORT is "socket"
 
+  // What a launcher passes on.
+  [[nodiscard]] Attachment for_nodes(const std::string& node_key) const {
+    return {bus, node_key, dir, shared_memory};
+  }
   void put_in_environment(const std::string& node) const;
 };
 

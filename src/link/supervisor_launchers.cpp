@@ -46,7 +46,9 @@ bool Supervisor::seat_launcher(Applicant& applicant) {
                                 setup_.vehicle.nodes[std::countr_zero(taken)].name));
   }
   options_.on_launcher(client, nodes);
-  client.channel.send(encode(welcome(client.hello)));
+  Welcome answer = welcome(client.hello);
+  if (client.channel.secured()) answer.node_key = acceptor_.node_key();
+  client.channel.send(encode(answer));
   client.channel.allow(kLongestReply);
   os::EventLoop::Watch watch = loop_.on_readable(client.channel.fd(), [this] { hear_launchers(); });
   // Starting a launcher is a request for its nodes. Its coming back by itself is not.

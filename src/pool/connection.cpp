@@ -91,6 +91,8 @@ natsMsg* as_message(const std::shared_ptr<void>& held) { return static_cast<nats
 
 Message::Message(void* message) : message_(static_cast<natsMsg*>(message), NATS(natsMsg_Destroy)) {}
 
+std::string_view Message::subject() const { return NATS(natsMsg_GetSubject)(as_message(message_)); }
+
 std::string_view Message::text() const {
   return {NATS(natsMsg_GetData)(as_message(message_)),
           static_cast<std::size_t>(NATS(natsMsg_GetDataLength)(as_message(message_)))};

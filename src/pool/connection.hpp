@@ -59,6 +59,7 @@ class Message {
  public:
   explicit Message(void* message);
 
+  [[nodiscard]] std::string_view subject() const;
   [[nodiscard]] std::string_view text() const;
   [[nodiscard]] std::string reply_to() const;
   // Of a consumer's message.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "os/file_lock.hpp"
+#include "pool/elections.hpp"
 #include "pool/health.hpp"
 #include "pool/server.hpp"
 #include "pool/worker.hpp"
@@ -48,10 +49,12 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
   }
   if (!connection) return 0;
   fmt::print(stderr, "joined the pool with {} cores, in {}\n", options.cores, options.folder.string());
-  const std::jthread helper([&](const std::stop_token& stop) {
-    if (server && settings.servers.size() > 1)
-      help_to_catch_up(server->address(), credentials, Store(*connection), stop);
-  });
+  std::vector<std::jthread> helpers;
+  if (server && settings.servers.size() > 1) {
+    helpers.emplace_back(
+        std::bind_front(help_to_catch_up, server->address(), credentials, Store(*connection)));
+    helpers.emplace_back(std::bind_front(take_turns_in_elections, server->address(), credentials));
+  }
   work(*connection, options, leaving);
   return 0;
 }
@@ -69,7 +72,7 @@ int join(const Settings& settings, const JoinOptions& options) {
     fmt::print(stderr, "serving as {}\n", server->name());
     // If two asked at once, the engine might make two of a stream.
     if (server->name() == settings.servers.front().name())
-      working.replicas = std::min<int>(std::ssize(settings.servers), 5);
+      working.replicas = static_cast<int>(settings.servers.size());
   }
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
     if (std::signal(signal, [](int) { leaving = true; }) == SIG_IGN) std::signal(signal, SIG_IGN);

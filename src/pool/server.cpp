@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "pool/connection.hpp"
+#include "pool/elections.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
@@ -115,11 +116,18 @@ max_payload: {3}
 ping_interval: "2s"
 write_deadline: "2s"
 jetstream {{ store_dir: ".", max_memory_store: 1MB }}
-accounts {{ $SYS {{ users: [{{user: {4}, password: {4}}}] }} }}
+accounts {{
+  $SYS {{
+    users: [{{user: {4}, password: {4}}}]
+    exports: [{{stream: "{5}.*"}}]
+    imports: [{{stream: {{account: "$SYS", subject: "{5}.*"}}, to: "{6}$1"}}]
+  }}
+}}
 authorization {{ users: [{{user: member, password: member}}], timeout: 10 }}
 no_auth_user: member
 )",
-                                 own_.name(), listen_.name(), kTls, kLongestMessage, kMonitor);
+                                 own_.name(), listen_.name(), kTls, kLongestMessage, kMonitor,
+                                 raft_id_of(own_), kVoteRequests);
   if (all_.size() == 1) return text;
   std::vector<std::string> routes;
   routes.reserve(all_.size());
@@ -159,7 +167,6 @@ void Server::start(const Credentials& credentials) {
   process_ = os::Child("nats-server", [&] {
     fs::current_path(folder_);
     ::setenv("TMPDIR", folder_.c_str(), 1);
-    ::unsetenv("KESTREL_TOKEN");
     for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(output.get(), descriptor);
     return os::checked(::execl(program_.c_str(), "nats-server", "-c", "server.conf", nullptr),
                        program_.c_str());

@@ -30,18 +30,22 @@ ServerAddress parse_server(const std::string& text, std::string_view source) {
           parts[4].matched ? std::stoi(parts[4]) : port + kRouteOffset};
 }
 
-Settings settings_from_environment() {
-  const auto variable = [](const char* name) {
-    const char* value = std::getenv(name);
-    return std::string(value == nullptr ? "" : value);
-  };
-  Settings settings{{}, variable("KESTREL_TOKEN")};
-  std::string list = variable("KESTREL_POOL");
+Settings settings_from_environment(const std::string& token) {
+  // JetStream keeps no more copies than this, so a majority of more servers might have too few of them.
+  constexpr std::size_t kMostServers = 5;
+  Settings settings{{}, token};
+  const char* servers = std::getenv("KESTREL_POOL");
+  std::string list = servers == nullptr ? "" : servers;
   std::ranges::replace(list, ',', ' ');
   std::istringstream words(list);
   for (std::string word; words >> word;) settings.servers.push_back(parse_server(word, "KESTREL_POOL"));
   if (settings.servers.empty())
     throw InputError("set KESTREL_POOL to the pool's servers, such as rig-1:7500,rig-2:7500,rig-3:7500");
+  if (settings.servers.size() > kMostServers) {
+    throw InputError(fmt::format(
+        "KESTREL_POOL names {} servers, but only {} can hold the queue; let the others join without --serve",
+        settings.servers.size(), kMostServers));
+  }
   if (settings.token.empty())
     throw InputError("set KESTREL_TOKEN to the pool's token, one long random secret for all its machines");
   std::ranges::sort(settings.servers, {}, &ServerAddress::name);

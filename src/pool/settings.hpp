@@ -3,6 +3,7 @@
 
 #include <string>
 #include <vector>
+#include "link/token.hpp"
 
 namespace kestrel::pool {
 
@@ -24,7 +25,7 @@ struct Settings {
 };
 
 // Throws InputError.
-Settings settings_from_environment();
+Settings settings_from_environment(const std::string& token = link::given_token());
 
 std::string host_name();
 

@@ -70,6 +70,11 @@ class Worker {
     heartbeat_.build = shard::this_program();
     heartbeat_.cores = options.cores;
     fs::remove_all(options.folder / "jobs");
+    // They will hold copies of files that may be private.
+    for (const char* name : {"jobs", kShelf}) {
+      fs::create_directory(options.folder / name);
+      fs::permissions(options.folder / name, fs::perms::owner_all);
+    }
   }
 
   void run() {

@@ -18,9 +18,11 @@ namespace {
 void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
                   const deploy::Deployment& deployment, NodeSet debugged) {
   try {
-    link::Channel channel =
-        link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
-    link::Launcher(std::move(channel), attachment, setup, deployment, {}, debugged).serve();
+    auto [channel, welcome] =
+        link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token});
+    link::Launcher(std::move(channel), attachment.for_nodes(welcome.node_key), setup, deployment, {},
+                   debugged)
+        .serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
   }

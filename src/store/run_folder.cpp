@@ -12,6 +12,7 @@
 #include "disk/medium.hpp"
 #include "link/address.hpp"
 #include "link/disk_lock.hpp"
+#include "link/token.hpp"
 #include "record/chunk_file.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
@@ -48,11 +49,6 @@ bool is_locked(const fs::path& mark) try {
   return !os::FileLock(mark).try_lock(Sharing::alone);
 } catch (const std::system_error&) {
   return false;  // then nobody else has a lock either
-}
-
-const char* given_token() {
-  const char* given = std::getenv("KESTREL_TOKEN");
-  return given != nullptr && *given != '\0' ? given : nullptr;
 }
 
 bool has_token(const fs::path& folder) {
@@ -189,12 +185,12 @@ void remove_pids(const fs::path& folder) {
 }
 
 std::string token_for(const fs::path& folder, bool resume) {
-  if (const char* given = given_token()) return given;
+  if (!link::given_token().empty()) return link::given_token();
   return resume && has_token(folder) ? vehicle::read_text(folder / "token") : random_word();
 }
 
 void keep_token(const fs::path& folder, const std::string& token) {
-  if (given_token() != nullptr || has_token(folder)) return;
+  if (!link::given_token().empty() || has_token(folder)) return;
   const fs::path file = folder / "token";
   const link::Fd output(
       link::checked(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), file.c_str()));

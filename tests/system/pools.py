@@ -89,6 +89,11 @@ class Machine:
         if self.enter:
             self.pool.ip(self.pool.enter, f"link set {self.name} {state}")
 
+    def route_to(self, other, state):
+        """While it is "down", what this machine sends to the other is lost."""
+        lost = f"neigh replace {other.host} lladdr 02:00:00:00:00:ff dev eth0"
+        self.pool.ip(self.enter, lost if state == "down" else f"neigh del {other.host} dev eth0")
+
     def die(self, disk="lost"):
         """On a network of its own, it closes no connection."""
         self.link("down")

@@ -14,13 +14,14 @@ constexpr int kRenewalsMissedIfPatient = pool::kLongestElection / kRenewalPeriod
 }  // namespace
 
 bool Ownership::poll(bool may_take_over) {
+  const bool patient = deed_.ended || Clock::now() - patient_since_ < 8 * kBeaconPeriod;
   if (findings_.valid()) {
     if (findings_.wait_for(0s) != std::future_status::ready) return false;
-    // While the servers have no quorum, the owner cannot renew either.
-    if (!pool::attempt([&] { take_in(findings_.get(), may_take_over); })) times_unchanged_ = 0;
+    // During an election the owner cannot renew either, so that time counts only if it is silent too.
+    if (!pool::attempt([&] { take_in(findings_.get(), may_take_over); }))
+      times_unchanged_ = patient ? 0 : std::min(times_unchanged_ + 1, kRenewalsMissed - 1);
     return true;
   }
-  const bool patient = deed_.ended || Clock::now() - patient_since_ < 8 * kBeaconPeriod;
   const bool lapsed = times_unchanged_ >= (patient ? kRenewalsMissedIfPatient : kRenewalsMissed);
   const bool taking_over = !owner_ && may_take_over && (vacant_ || lapsed);
   if (asked_ >= wanted_since_ && Clock::now() < asked_ + (taking_over ? 100ms : kRenewalPeriod)) return false;

@@ -259,6 +259,8 @@ def test_bad_usage_is_refused_with_its_cause(make_pool, tmp_path):
     assert "set KESTREL_POOL" in refusal("campaign", "--pool", KESTREL_POOL="")
     assert "set KESTREL_TOKEN" in refusal(*join, "new", KESTREL_TOKEN="")
     assert '"rig\\"1:7500" is not HOST:PORT' in refusal("pool", "status", KESTREL_POOL='rig"1:7500')
+    six = ",".join(f"127.0.0.1:{pool.free_port()}" for _ in range(6))
+    assert "only 5 can hold the queue" in refusal("pool", "status", KESTREL_POOL=six)
     assert "is none of the servers" in refusal(*join, "new", "--serve", "127.0.0.1:27999")
     assert "address already in use" in refusal(*join, "new", "--serve", machine.serve)
     assert "is using" in refusal(*join, machine.folder)

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shutil
 import signal
 
 import pytest
@@ -101,3 +103,19 @@ def test_a_server_is_up_only_once_it_has_caught_up(make_pool):
     assert eventually(state_of_third, "its answer", 300) == {"catching up"}
     first.resume(), second.resume()
     pool.await_all_up()
+
+
+def test_a_server_that_has_stood_for_election_is_held_back(make_pool, tmp_path):
+    pool = make_pool(3, network=can_make_networks())
+    (talkative := tmp_path / "nats-server").write_text(
+        f'#!/bin/sh\nexec {shutil.which("nats-server") or "/usr/sbin/nats-server"} --debug "$@"'
+    )
+    talkative.chmod(0o755)
+    path = f"{tmp_path}:{pool.environment['PATH']}"
+    first, second, third = (machine.start(cores=0, PATH=path) for machine in pool.servers)
+    pool.await_all_up()
+    third.join.says("joined")
+    first.die(), second.die()
+    log = third.folder / "server/server.log"
+    reminder = r"RAFT \[(\w+) - .*Received a voteRequest &{term:0 .* candidate:\1 "
+    eventually(lambda: re.search(reminder, log.read_text()), "a stale request in its own name", 300)
