@@ -88,6 +88,14 @@ def test_a_computer_that_is_back_from_a_cut_does_not_say_0_before_its_refill(wat
     assert max(figures) > 40 and figures.index(0) == len(figures) - 1
 
 
+@pytest.mark.parametrize("second_ms", [700, 780])
+def test_a_second_refill_ends_at_0_although_the_retention_limit_has_risen(watch, tmp_path, second_ms):
+    vehicle = (tmp_path / "vehicle.toml").read_text().replace("period_ms = 5", "period_ms = 1")
+    (tmp_path / "vehicle.toml").write_text(f"{vehicle}\n[hardware]\ndisk_retention_s = 0.5\n")
+    for seen in watch(SWAP, SWAP.replace("fc-a", "fc-b").replace("300", str(second_ms))):
+        assert seen[-1][0] > second_ms and seen[-1][1:] == (0, 0)
+
+
 def test_what_a_new_disk_cannot_write_is_still_to_refill(watch):
     for seen in watch(SWAP, '{kind = "disk_full", node = "fc-a", at_ms = 300}'):
         assert seen[-1][2] > 0
