@@ -5,19 +5,27 @@
 #include "cgen/header.hpp"
 
 namespace kestrel::api {
+namespace {
+
+std::runtime_error stale(std::string_view stream, std::string_view how) {
+  return std::runtime_error(fmt::format(
+      "stream {} has been {} since this program's header was made: run `kestrel plan --c` and build it again",
+      stream, how));
+}
+
+}  // namespace
 
 CVehicle::CVehicle(vehicle::Vehicle vehicle, const char* const* planned)
     : vehicle_(std::move(vehicle)), numbers_(vehicle_.streams.size(), -1) {
   for (StreamId id = 0; id < numbers_.size(); ++id) named_.emplace(vehicle_.streams[id].name, id);
   for (; planned != nullptr && planned[0] != nullptr; planned += 2) {
     const auto found = named_.find(planned[0]);
-    if (found == named_.end() || planned[1] == nullptr ||
-        planned[1] != cgen::layout_digest(vehicle_.streams[found->second])) {
-      throw std::runtime_error(
-          fmt::format("stream {} has been {} since this program's header was made: run `kestrel plan --c` "
-                      "and build it again",
-                      planned[0], found == named_.end() ? "removed" : "given other bytes or signals"));
-    }
+    if (found == named_.end()) throw stale(planned[0], "removed");
+    const vehicle::Stream& stream = vehicle_.streams[found->second];
+    const std::string digest = cgen::layout_digest(stream);
+    if (planned[1] == nullptr || (planned[1] != digest && planned[1] != digest + cgen::kRetiredMark))
+      throw stale(planned[0], "given other bytes or signals");
+    if (stream.retired && planned[1] == digest) throw stale(planned[0], "removed");
     add(found->second);
   }
   for (StreamId id = 0; id < numbers_.size(); ++id) {
@@ -39,6 +47,11 @@ CVehicle::CVehicle(vehicle::Vehicle vehicle, const char* const* planned)
 
 void CVehicle::add(StreamId id) {
   const vehicle::Stream& stream = vehicle_.streams[id];
+  // The first of two mentions only holds a place.
+  if (numbers_[id] >= 0) {
+    streams_[numbers_[id]].name = "";
+    streams_[numbers_[id]].retired = true;
+  }
   numbers_[id] = static_cast<int>(ids_.size());
   ids_.push_back(id);
   streams_.push_back({.name = stream.name.c_str(),

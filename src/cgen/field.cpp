@@ -21,18 +21,30 @@ static inline uint64_t kestrel_bits_get(const uint8_t* data, int low, int bits, 
   return pattern & (UINT64_MAX >> (64 - bits));
 }
 
-// Fails if another signal has fixed one of the bits to the other value. An initial value fixes none.
+// Fixes a signal's bits, unless it has its initial value. Fails if another has fixed one to the other value.
 static inline bool kestrel_bits_put(uint8_t* data, uint8_t* fixed, int low, int bits, int step,
-                                    uint64_t pattern, bool fixes) {
+                                    uint64_t pattern, uint64_t initial) {
   const uint64_t all = UINT64_MAX >> (64 - bits);
+  if ((pattern & all) == initial) return true;
   for (int at = low / 8, shift = low % 8, done = 0; done < bits; at += step, done += 8 - shift, shift = 0) {
     const int mask = (int)((all >> done << shift) & 0xFF);
     const int ones = (int)((pattern >> done << shift) & 0xFF) & mask;
-    if (fixes && ((data[at] ^ ones) & mask & fixed[at]) != 0) return false;
-    data[at] = (uint8_t)(fixes ? (data[at] & ~mask) | ones : data[at] | (ones & ~fixed[at]));
-    if (fixes) fixed[at] = (uint8_t)(fixed[at] | mask);
+    if (((data[at] ^ ones) & mask & fixed[at]) != 0) return false;
+    data[at] = (uint8_t)((data[at] & ~mask) | ones);
+    fixed[at] = (uint8_t)(fixed[at] | mask);
   }
   return true;
+}
+
+// Gives its initial value to those of its bits that are neither fixed nor filled, and marks all as filled.
+static inline void kestrel_bits_fill(uint8_t* data, const uint8_t* fixed, uint8_t* filled, int low, int bits,
+                                     int step, uint64_t initial) {
+  const uint64_t all = UINT64_MAX >> (64 - bits);
+  for (int at = low / 8, shift = low % 8, done = 0; done < bits; at += step, done += 8 - shift, shift = 0) {
+    const int ones = (int)((initial >> done << shift) & 0xFF);
+    data[at] = (uint8_t)(data[at] | (ones & ~(fixed[at] | filled[at])));
+    filled[at] = (uint8_t)(filled[at] | (all >> done << shift));
+  }
 }
 
 static inline int64_t kestrel_bits_to_signed(uint64_t pattern, int bits) {
@@ -40,9 +52,15 @@ static inline int64_t kestrel_bits_to_signed(uint64_t pattern, int bits) {
   return (pattern & sign) != 0 ? -(int64_t)(~pattern & (sign - 1)) - 1 : (int64_t)pattern;
 }
 
-static inline uint64_t kestrel_bits_of_nearest(double raw) {
+static inline uint64_t kestrel_bits_of_nearest(double raw, double half) {
   const int64_t whole = (int64_t)raw;
-  return (uint64_t)(whole + (raw - (double)whole >= 0.5) - (raw - (double)whole <= -0.5));
+  return (uint64_t)(whole + (raw - (double)whole >= half) - (raw - (double)whole <= -half));
+}
+
+// Keeps the compiler from fusing, reordering or widening the sums around it.
+static inline double kestrel_as_written(double number) {
+  const volatile double kept = number;
+  return kept;
 }
 
 static inline float kestrel_bits_to_float(uint64_t pattern) {
@@ -69,6 +87,13 @@ static inline uint64_t kestrel_bits_of_double(double number) {
   memcpy(&word, &number, sizeof word);
   return word;
 }
+
+// A cast alone would follow the program's rounding mode.
+static inline float kestrel_nearest_float(double number) {
+  const uint64_t word = kestrel_bits_of_double(number), cut = ((uint64_t)1 << 29) - 1;
+  const bool is_normal = number >= (double)FLT_MIN || number <= -(double)FLT_MIN;
+  return (float)(is_normal ? kestrel_bits_to_double((word + cut / 2 + (word >> 29 & 1)) & ~cut) : number);
+}
 )";
 
 namespace {
@@ -78,13 +103,29 @@ std::string integer_literal(SignalValue number) {
   return vehicle::number_text(number) + (number > INT64_MAX ? "U" : "");
 }
 
+// It is exact, so that neither a compiler's options nor a rounding mode can change it.
 std::string double_literal(SignalValue number) {
-  const std::string text = fmt::to_string(static_cast<double>(number));
-  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
+  const auto nearest = static_cast<double>(number);
+  if (std::isinf(nearest)) return nearest < 0 ? "(DBL_MAX * -2)" : "(DBL_MAX * 2)";
+  if (nearest == std::trunc(nearest) && std::abs(nearest) < 0x1p63)
+    return "(double)" + integer_literal(nearest);
+  return fmt::format("(double){:a}L", nearest);
+}
+
+std::string as_written(const std::string& number) { return "kestrel_as_written(" + number + ')'; }
+
+std::string times(const std::string& number, SignalValue factor) {
+  return factor == 1 ? number : as_written(number + " * " + double_literal(factor));
+}
+
+std::string divided_by(const std::string& number, SignalValue divisor) {
+  return divisor == 1 ? number : as_written(number + " / " + as_written(double_literal(divisor)));
 }
 
 std::string shifted_by(const std::string& number, SignalValue offset) {
-  return fmt::format("({} {} {})", number, offset < 0 ? '-' : '+', double_literal(std::abs(offset)));
+  if (offset == 0) return number;
+  return as_written(
+      fmt::format("{} {} {}", number, offset < 0 ? '-' : '+', double_literal(std::abs(offset))));
 }
 
 // Adds to an expression of type uint64_t, modulo 2^64.
@@ -157,36 +198,50 @@ std::string Field::place() const {
 
 std::string Field::scale(const std::string& raw) const {
   const vehicle::Scaling by = signal_->scaling();
-  std::string value = raw;
-  if (by.scale != 1) value = fmt::format("{} * {}", value, double_literal(by.scale));
-  if (by.offset != 0) value = shifted_by(value, by.offset);
-  return by.power == 1 ? value : fmt::format("{} / {}", value, double_literal(by.power));
+  return divided_by(shifted_by(times(raw, by.scale), by.offset), by.power);
 }
 
 std::string Field::unscale(const std::string& value) const {
   const vehicle::Scaling by = signal_->scaling();
-  std::string raw = value;
-  if (by.power != 1) raw = fmt::format("{} * {}", raw, double_literal(by.power));
-  if (by.offset != 0) raw = shifted_by(raw, -by.offset);
-  return by.scale == 1 ? raw : fmt::format("{} / {}", raw, double_literal(by.scale));
+  return divided_by(shifted_by(times(value, by.power), -by.offset), by.scale);
+}
+
+std::set<SignalValue> Field::named_raws() const {
+  std::set<SignalValue> raws{signal_->initial_raw};
+  for (const auto& [raw, label] : signal_->labels) {
+    if (signal_->holds_raw(raw)) raws.insert(raw);
+  }
+  return raws;
 }
 
 std::string Field::constant(SignalValue raw) const {
   if (kind_ == Kind::integer) return integer_literal(raw + offset_);
   const bool is_float = kind_ == Kind::real && signal_->bits == 32;
-  const std::string number = double_literal(is_float ? static_cast<float>(raw) : raw);
-  return is_float && !is_scaled() ? number + 'F' : scale(number);
+  const std::string number = double_literal(signal_->value_of(is_float ? static_cast<float>(raw) : raw));
+  return is_float && !is_scaled() ? "(float)" + number : number;
 }
 
+std::string Field::constant_pattern(SignalValue raw) const {
+  return fmt::format("{:#x}U", signal_->pattern_of(raw));
+}
+
+std::string Field::read_pattern() const { return fmt::format("kestrel_bits_get(data, {})", place()); }
+
 std::string Field::read_raw() const {
-  std::string bits = fmt::format("kestrel_bits_get(data, {})", place());
+  std::string bits = read_pattern();
   if (signal_->type == SignalType::unsigned_integer) return bits;
   if (kind_ != Kind::real) return fmt::format("kestrel_bits_to_signed({}, {})", bits, signal_->bits);
   return fmt::format("kestrel_bits_to_{}({})", signal_->bits == 32 ? "float" : "double", bits);
 }
 
 std::string Field::read() const {
-  if (kind_ != Kind::integer) return is_scaled() ? scale("(double)" + read_raw()) : read_raw();
+  if (kind_ != Kind::integer) {
+    if (!is_scaled()) return read_raw();
+    std::string named;
+    for (const SignalValue raw : named_raws())
+      named += fmt::format("{} == {} ? {} :\n      ", read_pattern(), constant_pattern(raw), constant(raw));
+    return named + scale("(double)" + read_raw());
+  }
   std::string value = read_raw();
   if (offset_ != 0) value = plus("(uint64_t)" + value, offset_);
   if (offset_ != 0 && range_.first < 0) value = fmt::format("kestrel_bits_to_signed({}, 64)", value);
@@ -213,8 +268,9 @@ std::string Field::misfit(const std::string& value) const {
   }
   // Written so that a NaN fits no integer, and any float.
   if (kind_ == Kind::scaled) {
-    return fmt::format("!({0} > {1} && {0} < {2})", unscale(value), double_literal(range_.first - 0.5),
-                       double_literal(range_.last + 0.5));
+    return fmt::format("!({0} > {1} && {0} < {2})", unscale(value),
+                       double_literal(range_.first - signal_->half_step()),
+                       double_literal(range_.last + signal_->half_step()));
   }
   if (!is_scaled()) return "";
   return fmt::format("{0} >= -DBL_MAX && {0} <= DBL_MAX && ({1} < -{2} || {1} > {2})", value, unscale(value),
@@ -223,9 +279,16 @@ std::string Field::misfit(const std::string& value) const {
 
 std::string Field::pattern(const std::string& value) const {
   if (kind_ == Kind::integer) return plus("(uint64_t)" + value, -offset_);
-  if (kind_ == Kind::scaled) return fmt::format("kestrel_bits_of_nearest({})", unscale(value));
-  return fmt::format("kestrel_bits_of_{0}(({0})({1}))", signal_->bits == 32 ? "float" : "double",
-                     unscale(value));
+  if (kind_ == Kind::scaled)
+    return fmt::format("kestrel_bits_of_nearest({}, {})", unscale(value),
+                       double_literal(signal_->half_step()));
+  if (!is_scaled()) return fmt::format("kestrel_bits_of_{}({})", type(), value);
+  std::string named;
+  for (const SignalValue raw : named_raws())
+    named += fmt::format("{} == {} ? {} :\n      ", value, constant(raw), constant_pattern(raw));
+  if (signal_->bits == 32)
+    return fmt::format("{}kestrel_bits_of_float(kestrel_nearest_float({}))", named, unscale(value));
+  return fmt::format("{}kestrel_bits_of_double({})", named, unscale(value));
 }
 
 }  // namespace kestrel::cgen

@@ -3,6 +3,8 @@
 // That code finds the message in `data`, and calls the functions of kHelpers.
 #pragma once
 
+#include <set>
+
 #include "vehicle/signal.hpp"
 
 namespace kestrel::cgen {
@@ -24,6 +26,7 @@ class Field {
   // Whether the expression `value` does not fit it; empty if all do. And the bits of one that fits.
   [[nodiscard]] std::string misfit(const std::string& value) const;
   [[nodiscard]] std::string pattern(const std::string& value) const;
+  [[nodiscard]] std::string constant_pattern(vehicle::SignalValue raw) const;
   // The arguments that tell a helper where its bits are.
   [[nodiscard]] std::string place() const;
 
@@ -37,6 +40,9 @@ class Field {
   [[nodiscard]] bool is_scaled() const { return signal_->scale != 1 || signal_->offset != 0; }
   [[nodiscard]] vehicle::RawRange type_range() const;
   [[nodiscard]] int type_bits() const;
+  // Its initial value and its labels. Programs compare with those, so they are looked up and not worked out.
+  [[nodiscard]] std::set<vehicle::SignalValue> named_raws() const;
+  [[nodiscard]] std::string read_pattern() const;
   [[nodiscard]] std::string read_raw() const;
   [[nodiscard]] std::string scale(const std::string& raw) const;
   [[nodiscard]] std::string unscale(const std::string& value) const;

@@ -85,31 +85,51 @@ std::string unpacker(const std::string& stream, const std::vector<Member>& membe
       stream, body);
 }
 
-std::string packing_of(const Member& member) {
-  const std::string value = "signals->" + member.name;
-  const auto fail_if = [&](const std::string& test) {
-    if (test.empty()) return test;
-    return fmt::format("{0}if ({1})\n{0}  return {2};\n", member.selected_by.empty() ? "  " : "    ", test,
-                       literal(member.signal->name));
-  };
-  // No signal may change a multiplexer that has been read.
-  const std::string fixes =
-      member.multiplexes ? "true" : value + " != " + member.field.constant(member.signal->initial_raw);
-  std::string code = fail_if(member.field.misfit(value)) +
-                     fail_if(fmt::format("!kestrel_bits_put(data, fixed, {}, {}, {})", member.field.place(),
-                                         member.field.pattern(value), fixes));
-  return member.selected_by.empty() ? code
-                                    : fmt::format("  if ({}) {{\n{}  }}\n", member.is_selected(), code);
+std::string if_selected(const Member& member, const std::vector<std::string>& statements) {
+  if (member.selected_by.empty()) return fmt::format("  {}\n", fmt::join(statements, "\n  "));
+  return fmt::format("  if ({}) {{\n    {}\n  }}\n", member.is_selected(), fmt::join(statements, "\n    "));
 }
 
-std::string packer(const std::string& stream, int bytes, std::vector<Member> members) {
-  std::ranges::stable_sort(members, {}, [](const Member& member) { return member.selected_by.size(); });
+std::string putting(const Member& member) {
+  const std::string value = "signals->" + member.name;
+  std::vector<std::string> statements;
+  const auto fail_if = [&](const std::string& test) {
+    if (!test.empty())
+      statements.push_back(fmt::format("if ({}) return {};", test, literal(member.signal->name)));
+  };
+  fail_if(member.field.misfit(value));
+  fail_if(fmt::format("!kestrel_bits_put(data, fixed, {}, {}, {})", member.field.place(),
+                      member.field.pattern(value),
+                      member.field.constant_pattern(member.signal->initial_raw)));
+  return if_selected(member, statements);
+}
+
+// A multiplexer's bits become fixed, since no signal may change one that has been read.
+std::string filling(const Member& member) {
+  std::vector statements{fmt::format("kestrel_bits_fill(data, fixed, filled, {}, {});", member.field.place(),
+                                     member.field.constant_pattern(member.signal->initial_raw))};
+  if (member.multiplexes)
+    statements.push_back(fmt::format("kestrel_bits_fill(data, fixed, fixed, {}, 0);", member.field.place()));
+  return if_selected(member, statements);
+}
+
+// In the order of vehicle::encode_raw, one level of multiplexing at a time.
+std::string packer(const std::string& stream, int bytes, const std::vector<Member>& members) {
+  struct Level {
+    std::string changed, initial, zero;
+  };
+  std::map<std::size_t, Level> levels;
+  for (const Member& member : members) {
+    Level& level = levels[member.selected_by.size()];
+    level.changed += putting(member);
+    (member.signal->initial_raw != 0 ? level.initial : level.zero) += filling(member);
+  }
   std::string body;
-  for (const Member& member : members) body += packing_of(member);
+  for (const auto& [depth, level] : levels) body += level.changed + level.initial + level.zero;
   return fmt::format(
       "static inline const char* kestrel_pack_{0}(uint8_t* data, const struct kestrel_signals_{0}* signals) "
       "{{\n"
-      "  uint8_t fixed[{1}] = {{0}};\n  memset(data, 0, {1});\n{2}  return NULL;\n}}\n",
+      "  uint8_t fixed[{1}] = {{0}}, filled[{1}] = {{0}};\n  memset(data, 0, {1});\n{2}  return NULL;\n}}\n",
       stream, bytes, body);
 }
 
@@ -157,6 +177,7 @@ constexpr std::string_view kOutline = R"(// The streams of {vehicle}. Made by `k
 
 {numbers}{labels}
 // Give this to kestrel_start, which then numbers the streams as above and checks that they have not changed.
+// In C++, give it to kestrel::require_streams.
 static inline const char* const* kestrel_planned_streams(void) {{
   static const char* const names_and_digests[] = {{
 {digests}      NULL}};
@@ -174,14 +195,17 @@ std::string header_for(const vehicle::Vehicle& vehicle) {
   std::string digests;
   std::string functions;
   Labels labels;
-  for (StreamId id = 0, number = 0; id < names.size(); ++id) {
+  for (StreamId id = 0; id < names.size(); ++id) {
     const vehicle::Stream& stream = vehicle.streams[id];
+    // The C++ callbacks count a gateway's copy, so its original holds its place too.
+    const vehicle::Stream& listed = vehicle.streams[vehicle.original(id)];
+    digests += fmt::format("      {}, \"{}{}\",\n", literal(listed.name), layout_digest(listed),
+                           listed.retired ? kRetiredMark : "");
     if (stream.is_copy) continue;
     const std::string& name = names[id];
     numbers += fmt::format(
         "enum {{ KESTREL_STREAM_{0} = {1}, KESTREL_BYTES_{0} = {2} }};  // {3}, from {4}\n", upper_case(name),
-        number++, stream.bytes, literal(stream.name), literal(vehicle.sender_name(id)));
-    digests += fmt::format("      {}, \"{}\",\n", literal(stream.name), layout_digest(stream));
+        id, stream.bytes, literal(stream.name), literal(vehicle.sender_name(id)));
     if (stream.signals.empty()) continue;
     const std::vector<Member> members = members_of(stream);
     for (const Member& member : members) labels.add(stream, member);

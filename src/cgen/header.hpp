@@ -9,5 +9,7 @@ namespace kestrel::cgen {
 std::string header_for(const vehicle::Vehicle& vehicle);
 // Of all that the header's code assumes about a stream, so that a program can tell when it is out of date.
 std::string layout_digest(const vehicle::Stream& stream);
+// It follows the digest of a stream that was retired when the header was made.
+inline constexpr const char* kRetiredMark = " retired";
 
 }  // namespace kestrel::cgen

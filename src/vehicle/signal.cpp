@@ -10,6 +10,8 @@
 #include <tuple>
 #include <utility>
 
+#include "vehicle/rounding.hpp"
+
 namespace kestrel::vehicle {
 namespace {
 
@@ -29,6 +31,10 @@ int bytes_needed(const Signal& signal) {
 }
 
 SignalValue raw_count(const Signal& signal) { return std::ldexp(SignalValue{1}, signal.bits); }
+
+SignalValue steps_spanned(const Signal& signal) {
+  return raw_count(signal) + std::abs(signal.offset / signal.scale);
+}
 
 SignalValue lowest_raw(const Signal& signal) {
   if (signal.type != SignalType::ieee_float)
@@ -53,13 +59,6 @@ SignalValue read_raw(const Signal& signal, Data data) {
   }
   const auto raw = static_cast<SignalValue>(pattern);
   return raw > highest_raw(signal) ? raw - raw_count(signal) : raw;
-}
-
-std::uint64_t pattern_of(const Signal& signal, SignalValue raw) {
-  if (signal.type != SignalType::ieee_float)
-    return static_cast<std::uint64_t>(raw < 0 ? raw + raw_count(signal) : raw);
-  return signal.bits == 32 ? std::bit_cast<std::uint32_t>(static_cast<float>(raw))
-                           : std::bit_cast<std::uint64_t>(static_cast<double>(raw));
 }
 
 // `raw_of` gives a multiplexer's raw value.
@@ -132,7 +131,7 @@ class Packer {
 
   // Gives the bits that no signal has taken yet their initial value.
   void fill(const Signal& signal) {
-    const std::uint64_t pattern = pattern_of(signal, signal.initial_raw);
+    const std::uint64_t pattern = signal.pattern_of(signal.initial_raw);
     for (int index = 0; index < signal.bits; ++index) {
       const int place = place_of(signal, index);
       if (owners_[place] != nullptr) continue;
@@ -142,7 +141,7 @@ class Packer {
   }
 
   void put(const Signal& signal, SignalValue raw) {
-    const std::uint64_t pattern = pattern_of(signal, raw);
+    const std::uint64_t pattern = signal.pattern_of(raw);
     for (int index = 0; index < signal.bits; ++index) {
       const int place = place_of(signal, index);
       const bool bit = ((pattern >> index) & 1U) != 0;
@@ -177,9 +176,7 @@ bool Signal::holds_raw(SignalValue raw) const {
                                         : in_range && raw == std::trunc(raw);
 }
 
-bool Signal::is_wide() const {
-  return type != SignalType::ieee_float && raw_count(*this) + std::abs(offset / scale) > 0x1p48;
-}
+bool Signal::is_wide() const { return type != SignalType::ieee_float && steps_spanned(*this) > 0x1p48; }
 
 int Signal::lowest_bit() const { return place_of(*this, 0); }
 
@@ -191,6 +188,17 @@ SignalValue Signal::signed_raw(SignalValue written) const {
   const SignalValue count = raw_count(*this);
   const bool is_pattern = type == SignalType::signed_integer && written >= count / 2 && written < count;
   return is_pattern ? written - count : written;
+}
+
+std::uint64_t Signal::pattern_of(SignalValue raw) const {
+  if (type != SignalType::ieee_float)
+    return static_cast<std::uint64_t>(raw < 0 ? raw + raw_count(*this) : raw);
+  return bits == 32 ? std::bit_cast<std::uint32_t>(static_cast<float>(raw))
+                    : std::bit_cast<std::uint64_t>(static_cast<double>(raw));
+}
+
+SignalValue Signal::half_step() const {
+  return is_wide() ? 0.5 : 0.5 - std::clamp(steps_spanned(*this) * 0x1p-48L, 0x1p-32L, 0x1p-10L);
 }
 
 // The product may need more than 64 bits although the sum does not. fma is exact, but slow.
@@ -216,7 +224,18 @@ std::string Signal::text_of(SignalValue raw) const {
 SignalValue Signal::raw_of(SignalValue value) const {
   const Scaling by = scaling_of(*this);
   SignalValue raw = (value * by.power - by.offset) / by.scale;
-  if (type != SignalType::ieee_float) raw = std::round(raw);
+  if (type != SignalType::ieee_float) {
+    const SignalValue rest = std::modf(raw, &raw);
+    if (std::abs(rest) >= half_step()) raw += std::copysign(1.0L, rest);
+  } else if (holds_raw(raw)) {
+    // In doubles, as generated C must do it, so that the last bit is the same.
+    const auto narrow = [](SignalValue number) {
+      const volatile auto unfused = static_cast<double>(number);
+      return unfused;
+    };
+    const double as_in_c = (narrow(narrow(value) * narrow(by.power)) - narrow(by.offset)) / narrow(by.scale);
+    if (std::isfinite(as_in_c)) raw = as_in_c;
+  }
   if (!holds_raw(raw)) throw misfit(number_text(value));
   return raw;
 }
@@ -292,6 +311,7 @@ std::vector<Reading> decode_raw(std::span<const Signal> signals, Data data) {
 }
 
 std::vector<Reading> decode(std::span<const Signal> signals, Data data) {
+  const Rounding nearest(FE_TONEAREST);
   std::vector<Reading> readings = decode_raw(signals, data);
   for (auto& [signal, value] : readings) value = signal->value_of(value);
   return readings;
@@ -308,6 +328,7 @@ std::string signals_text(std::span<const Signal> signals, Data data, std::size_t
 }
 
 std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws) {
+  const Rounding nearest(FE_TONEAREST);
   Packer packer(bytes);
   for (const auto& [name, raw] : raws) {
     const Signal* signal = find_signal(signals, name);
@@ -335,6 +356,7 @@ std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes,
 }
 
 std::vector<std::uint8_t> encode(std::span<const Signal> signals, int bytes, const SignalValues& values) {
+  const Rounding nearest(FE_TONEAREST);
   SignalValues raws = values;
   for (auto& [name, value] : raws) {
     if (const Signal* signal = find_signal(signals, name)) value = signal->raw_of(value);

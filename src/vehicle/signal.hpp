@@ -73,6 +73,11 @@ struct Signal {
   [[nodiscard]] SignalValue value_of(SignalValue raw) const;
   // That value in decimal, with every digit if the signal is wide.
   [[nodiscard]] std::string text_of(SignalValue raw) const;
+  // The bits of a raw value.
+  [[nodiscard]] std::uint64_t pattern_of(SignalValue raw) const;
+  // From this share of a step on, a value rounds away from raw 0. It is just under a half, since a tie such
+  // as 0.15 in steps of 0.1 would otherwise go by the error of each language's sums.
+  [[nodiscard]] SignalValue half_step() const;
   // Of the nearest step. Throws misfit().
   [[nodiscard]] SignalValue raw_of(SignalValue value) const;
   [[nodiscard]] std::invalid_argument misfit(std::string_view value) const;
