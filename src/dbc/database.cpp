@@ -210,7 +210,8 @@ class Reader {
     const bool misplaced = used != nullptr && !is_default && words.size() > 3 && words[2] != used->owner &&
                            words[2].ends_with('_');
     if (used == nullptr || misplaced) {
-      if (!is_default || (!words[2].empty() && words[2] != "0"))
+      // A default of 0 means nothing, except that it turns CAN FD's bit rate switch off.
+      if (!is_default || (!words[2].empty() && (words[2] != "0" || words[1] == "CANFD_BRS")))
         unused_.insert(statement.name(1, "attribute") + (misplaced ? " of " + shown(words[2]) : ""));
       return;
     }

@@ -86,7 +86,9 @@ class Importer {
   }
 
   static bool is_marked_fd(const Message& message) {
-    return message.attributes.get(kFrameFormat).value.ends_with("_FD");
+    // The numbers are those of the usual labels, for a file that does not list them.
+    const std::string format = message.attributes.get(kFrameFormat).value;
+    return format.ends_with("_FD") || parse_real(format) == 14 || parse_real(format) == 15;
   }
 
   void choose_framing() {
