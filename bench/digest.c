@@ -37,8 +37,11 @@ int main(int count, char** words) {
   for (;;) {
     const int64_t next = (kestrel_now() / streams[own].period_ns + 1) * streams[own].period_ns;
     struct kestrel_event event;
+    if (options.time_driven && kestrel_sleep_until(next) != KESTREL_OK) return kestrel_finish();
     int result;
-    while ((result = kestrel_receive(&event, next)) == KESTREL_OK) take(&event);
+    while ((result = options.time_driven ? kestrel_poll(&event) : kestrel_receive(&event, next)) ==
+           KESTREL_OK)
+      take(&event);
     if (result != KESTREL_TIMEOUT) return kestrel_finish();
     kestrel_submit(own, &digest, streams[own].bytes);
   }

@@ -46,5 +46,7 @@ def __dir__() -> list[str]:
     return sorted({*globals(), *__all__})
 
 
+if "KESTREL_NODE" in os.environ or "KESTREL_PLANT" in os.environ:
+    import_module("kestrel._stray").watch()  # a thread may fail before `run`
 if _launcher := os.environ.pop("KESTREL_FORK_FOR", None):
     import_module("kestrel._fork_server").offer(int(_launcher))

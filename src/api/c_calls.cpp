@@ -3,6 +3,8 @@
 
 #include "c_program.hpp"
 #include "failure.hpp"
+#include "node/stray_failure.hpp"
+#include "vehicle/rounding.hpp"
 
 namespace {
 
@@ -34,6 +36,7 @@ int fail(kestrel_result result, const std::exception& error) {
 
 template <class Call>
 std::invoke_result_t<Call> guarded(Call call) noexcept {
+  const kestrel::vehicle::Rounding nearest(FE_TONEAREST);
   try {
     return call();
   } catch (const std::invalid_argument& error) {
@@ -114,7 +117,7 @@ int kestrel_finish() {
     required(thread.program, "this thread has started no node or plant")->finish();
     return state_of(*thread.program);
   });
-  return state == KESTREL_ENDED ? 0 : kestrel::api::kExitFailed;
+  return state == KESTREL_ENDED && kestrel::node::stray_failure() == nullptr ? 0 : kestrel::api::kExitFailed;
 }
 
 const kestrel_vehicle* kestrel_get_vehicle() {
@@ -205,7 +208,10 @@ int kestrel_actuate(const char* input, double value) {
 
 int kestrel_check(bool condition, const char* what) {
   const auto check = [&](auto& host) { host.check(condition, required(what)); };
-  return thread.plant != nullptr ? with_host<plant>(check) : with_host<node>(check);
+  const int result = thread.plant != nullptr ? with_host<plant>(check) : with_host<node>(check);
+  if (!condition && result != KESTREL_OK)
+    kestrel::node::note_stray_failure(what != nullptr ? what : "a check failed");
+  return result;
 }
 
 int kestrel_check_state(const char* name, std::uint64_t position, const void* state, std::size_t size) {

@@ -60,7 +60,7 @@ class CNode final : public CProgram, node::Application {
   void tell_entry(kestrel_event_kind kind, node::Position position, const node::Entry& entry);
   void tell_outcome(kestrel_event_kind kind, StreamId stream, node::Serial n, const auto& fill_in);
 
-  [[nodiscard]] bool reacts() const override { return !options_.time_driven; }
+  [[nodiscard]] bool reacts() const override { return !options_.time_driven || awaits_event_; }
   void on_start(node::Host& host) override;
   void on_timer() override;
   void on_no_time() override;

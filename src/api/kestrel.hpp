@@ -15,6 +15,10 @@ int run(node::Application& application);
 // Likewise, as the vehicle's plant.
 int run(node::Plant& plant);
 
+// For on_start, with kestrel_planned_streams() from the header that `kestrel plan --c` prints. Throws
+// std::runtime_error unless the streams have the numbers, sizes and signals that they have in that header.
+void require_streams(const node::Host& host, const char* const* planned);
+
 template <class Program>
 int run() {
   Program program;

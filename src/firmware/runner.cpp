@@ -21,13 +21,12 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
   application_clock_.start(now_, vehicle_.bit_time());
   application_clock_.follow(stack);
   application_.on_start(*this);
-  const bool reacts = application_.reacts();
   stack.start(now_);
   Sleeper sleeper(plan, boot_.store != nullptr ? &board.controllers() : nullptr);
   for (bool woken = true;;) {
     // The stack may tell the application something as it acts, which may then submit.
     woken = follow_up() || woken || sleeper.ended(now_) || stack.alarmed();
-    for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
+    for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, application_.reacts()));
     if (!over_ && off_by_ && (now_ >= *off_by_ || may_switch_off())) switch_off();
     if (over_) return;
     Input input = board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due(),

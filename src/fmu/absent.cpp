@@ -4,7 +4,7 @@
 
 namespace kestrel::fmu {
 
-std::unique_ptr<Model> load(const std::filesystem::path& /*file*/, const std::filesystem::path& /*folder*/) {
+std::unique_ptr<Model> load(const std::filesystem::path& /*folder*/, int /*version*/) {
   throw vehicle::InputError(
       "Kestrel was built without the FMI Library. Install micromamba, run scripts/setup, and build it again");
 }

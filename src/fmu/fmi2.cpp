@@ -66,11 +66,14 @@ class Fmi2 final : public Model {
             "it cannot be instantiated");
   }
 
-  void initialize(double time) override {
+  void begin_initialization(double time) override {
     require(works(FMI(fmi2_import_setup_experiment)(fmu_, fmi2_false, 0, time, fmi2_false, 0)) &&
-                works(FMI(fmi2_import_enter_initialization_mode)(fmu_)) &&
-                works(FMI(fmi2_import_exit_initialization_mode)(fmu_)),
+                works(FMI(fmi2_import_enter_initialization_mode)(fmu_)),
             "the FMU's initialization failed");
+  }
+
+  void end_initialization() override {
+    require(works(FMI(fmi2_import_exit_initialization_mode)(fmu_)), "the FMU's initialization failed");
   }
 
   void step(double time, double span) override {

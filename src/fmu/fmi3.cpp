@@ -57,15 +57,19 @@ class Fmi3 final : public Model {
 
   // With no event mode or early return, the FMU deals with its own events inside a step.
   void instantiate() override {
-    require(FMI(fmi3_import_instantiate_co_simulation)(fmu_, "plant", resources_.c_str(), false, false, false,
-                                                       false, nullptr, 0, nullptr) != jm_status_error,
+    require(FMI(fmi3_import_instantiate_co_simulation)(fmu_, "plant", resources_.c_str(), false,
+                                                       /*loggingOn=*/true, false, false, nullptr, 0,
+                                                       nullptr) != jm_status_error,
             "it cannot be instantiated");
   }
 
-  void initialize(double time) override {
-    require(works(FMI(fmi3_import_enter_initialization_mode)(fmu_, false, 0, time, false, 0)) &&
-                works(FMI(fmi3_import_exit_initialization_mode)(fmu_)),
+  void begin_initialization(double time) override {
+    require(works(FMI(fmi3_import_enter_initialization_mode)(fmu_, false, 0, time, false, 0)),
             "the FMU's initialization failed");
+  }
+
+  void end_initialization() override {
+    require(works(FMI(fmi3_import_exit_initialization_mode)(fmu_)), "the FMU's initialization failed");
   }
 
   void step(double time, double span) override {
@@ -91,14 +95,13 @@ class Fmi3 final : public Model {
   static Variable::Use use_of(fmi3_import_variable_t* variable) {
     const fmi3_causality_enu_t causality = FMI(fmi3_import_get_variable_causality)(variable);
     const fmi3_variability_enu_t variability = FMI(fmi3_import_get_variable_variability)(variable);
+    if (causality == fmi3_causality_enu_structural_parameter) return Variable::Use::structural;
     if (causality == fmi3_causality_enu_input) return Variable::Use::input;
     if (causality == fmi3_causality_enu_parameter && variability == fmi3_variability_enu_tunable)
       return Variable::Use::tunable;
     const bool has_start = FMI(fmi3_import_get_variable_has_start)(variable) != 0;
-    return has_start && variability != fmi3_variability_enu_constant &&
-                   causality != fmi3_causality_enu_structural_parameter
-               ? Variable::Use::initial
-               : Variable::Use::computed;
+    return has_start && variability != fmi3_variability_enu_constant ? Variable::Use::initial
+                                                                     : Variable::Use::computed;
   }
 
   fmi3_import_t* fmu_;  // never freed, since many FMUs crash when their binary is unloaded

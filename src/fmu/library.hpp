@@ -36,9 +36,8 @@ void wire_up(Variable& variable, const std::string& name, auto get, auto set) {
     require(get(&value), what);
     return static_cast<double>(value);
   };
-  variable.set = [set, what = "it did not take a value for " + name](double number) {
+  variable.set = [set, what = "it did not take a value for " + name](long double wide) {
     using Limits = std::numeric_limits<Value>;
-    long double wide = number;
     if (std::is_integral_v<Value> && !std::is_same_v<Value, bool>)
       wide =
           std::isnan(wide) ? 0 : std::clamp<long double>(std::round(wide), Limits::lowest(), Limits::max());

@@ -39,16 +39,15 @@ void provide_for(std::string_view tool) {
           "it needs " KESTREL_PYTHON_LIBRARY);
 }
 
-std::unique_ptr<Model> load(const std::filesystem::path& file, const std::filesystem::path& folder) {
+std::unique_ptr<Model> load(const std::filesystem::path& folder, int version) {
   jm_callbacks* callbacks = FMI(jm_get_default_callbacks)();
   callbacks->log_level = jm_log_level_error;
   callbacks->logger = [](jm_callbacks*, jm_string /*module*/, jm_log_level_enu_t, jm_string message) {
     if (complaint().empty()) complaint() = message;
   };
   static fmi_import_context_t* const kContext = FMI(fmi_import_allocate_context)(callbacks);
-  const fmi_version_enu_t version = FMI(fmi_import_get_fmi_version)(kContext, file.c_str(), folder.c_str());
-  require(version == fmi_version_2_0_enu || version == fmi_version_3_0_enu, "it is not an FMU of FMI 2 or 3");
-  return version == fmi_version_2_0_enu ? load_fmi2(kContext, folder) : load_fmi3(kContext, folder);
+  require(version != 0, "it is not an FMU of FMI 2 or 3");
+  return version == 2 ? load_fmi2(kContext, folder) : load_fmi3(kContext, folder);
 }
 
 }  // namespace kestrel::fmu

@@ -9,7 +9,10 @@
 #include <cstring>
 #include <utility>
 
+#include "fmu/archive.hpp"
+#include "fmu/description.hpp"
 #include "os/child.hpp"
+#include "os/output.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::fmu {
@@ -27,10 +30,11 @@ Workspace::~Workspace() {
 }
 
 Plant::Plant(const vehicle::Plant& declared, const Workspace& workspace)
-    : declared_(declared),
-      model_(load(std::filesystem::absolute(declared.program[0]), workspace.path())),
-      inputs_(declared.inputs) {
+    : declared_(declared), inputs_(declared.inputs) {
   using enum Variable::Use;
+  unpack(declared.program[0], workspace.path());
+  Description description = read_description(workspace.path());
+  model_ = load(workspace.path(), description.version);
   const vehicle::Fmu& fmu = declared.fmu.value();
   for (const std::string& name : fmu.variables) {
     variables_.push_back(variables_.size() < declared.inputs
@@ -40,11 +44,12 @@ Plant::Plant(const vehicle::Plant& declared, const Workspace& workspace)
   if (!declared.fixed_step && !model_->takes_any_step()) throw InputError("it needs fixed_step = true");
   model_->load_binary();
   model_->instantiate();
-  for (const auto& [name, number] : fmu.parameters)
+  for (const auto& [name, number] : fmu.parameters) {
     find(name, initial, "is no parameter, and has no start value").set(number);
-  // A parameter keeps its own value until the input first changes.
-  for (const Variable& variable : std::span(variables_).first(declared.inputs)) {
-    if (variable.use == input) variable.set(0);
+    description.starts[name] = static_cast<double>(number);
+  }
+  for (std::size_t index = 0; index < inputs_.size(); ++index) {
+    if (variables_[index].use == tunable) inputs_[index] = description.starts[fmu.variables[index]];
   }
 }
 
@@ -52,21 +57,34 @@ Variable Plant::find(const std::string& name, Variable::Use least_settable, std:
   const std::optional<Variable> variable = model_->find(name);
   if (!variable) throw InputError(fmt::format("it has no variable {:?}", name));
   if (!variable->get) throw InputError(fmt::format("its variable {:?} is not one number or Boolean", name));
+  if (variable->use > least_settable && variable->use == Variable::Use::structural)
+    otherwise = "is a structural parameter, which Kestrel cannot set";
   if (variable->use > least_settable) throw InputError(fmt::format("its variable {:?} {}", name, otherwise));
   return *variable;
 }
 
 void Plant::on_start(node::PlantHost& host) {
   host_ = &host;
-  model_->initialize(Seconds(host.now()).count());
+  // A model may read its parameters as initialization begins, and need not take an input until then.
+  for (std::size_t input = 0; input < inputs_.size(); ++input) {
+    if (variables_[input].use == Variable::Use::tunable) pass_on(input);
+  }
+  model_->begin_initialization(Seconds(host.now()).count());
+  for (std::size_t input = 0; input < inputs_.size(); ++input) {
+    if (variables_[input].use == Variable::Use::input)
+      variables_[input].set(inputs_[input] = host.read(declared_.values[input]));
+  }
+  model_->end_initialization();
   write_outputs();
 }
 
+void Plant::pass_on(std::size_t input) {
+  const double number = host_->read(declared_.values[input]);
+  if (std::exchange(inputs_[input], number) != number) variables_[input].set(number);
+}
+
 void Plant::on_step(Nanos span) {
-  for (std::size_t input = 0; input < inputs_.size(); ++input) {
-    const double number = host_->read(declared_.values[input]);
-    if (std::exchange(inputs_[input], number) != number) variables_[input].set(number);
-  }
+  for (std::size_t input = 0; input < inputs_.size(); ++input) pass_on(input);
   model_->step(Seconds(host_->now() - span).count(), Seconds(span).count());
   write_outputs();
 }
@@ -92,6 +110,7 @@ void require_usable(const vehicle::Plant& declared) {
     // What it prints belongs in the log of the run.
     const os::Fd nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
     for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(nowhere.get(), output);
+    os::unwrap_output();
     try {
       const Plant tried(declared, workspace);
       std::_Exit(0);

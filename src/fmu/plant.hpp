@@ -25,6 +25,8 @@ class Plant final : public node::Plant {
   // Throws vehicle::InputError unless the FMU suits the declaration, and can be instantiated.
   Plant(const vehicle::Plant& declared, const Workspace& workspace);
 
+  // Before the start, a parameter has its own value, and any other input 0.
+  [[nodiscard]] const std::vector<double>& inputs() const { return inputs_; }
   void on_start(node::PlantHost& host) override;
   void on_step(Nanos span) override;
   // After the last step.
@@ -32,6 +34,7 @@ class Plant final : public node::Plant {
 
  private:
   Variable find(const std::string& name, Variable::Use least_settable, std::string_view otherwise);
+  void pass_on(std::size_t input);
   void write_outputs();
 
   const vehicle::Plant& declared_;

@@ -51,6 +51,6 @@ class PlantProcess final : public node::PlantModel {
 
 // The plant's side: runs it until the run is over. Throws LinkError unless a bus started this process, and
 // whatever the plant throws.
-void serve_plant(node::Plant& plant);
+void serve_plant(node::Plant& plant, std::vector<double> resting = {});
 
 }  // namespace kestrel::link

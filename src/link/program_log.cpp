@@ -52,6 +52,7 @@ void ProgramLog::connect() const {
   ::dup2(outputs_[1].inlet.get(), STDERR_FILENO);
   ::setenv(kStampVariable, page_path_.c_str(), 1);
   ::setenv("PYTHONUNBUFFERED", "1", 1);
+  ::setenv("PYTHONHASHSEED", "0", 0);  // or a set of names has another order in each run
 }
 
 std::array<std::string, 3> ProgramLog::paths() const {

@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "node/stray_failure.hpp"
+
 namespace kestrel::node {
 namespace {
 
@@ -25,12 +27,18 @@ std::size_t plant_output(const vehicle::Vehicle& vehicle, std::string_view name)
   return place_of(vehicle, name, false);
 }
 
-LocalPlant::LocalPlant(const vehicle::Vehicle& vehicle, std::uint64_t seed, Plant& plant)
-    : vehicle_(vehicle), seed_(seed), plant_(plant), values_(vehicle.plant.value().values.size()) {}
+LocalPlant::LocalPlant(const vehicle::Vehicle& vehicle, std::uint64_t seed, Plant& plant,
+                       std::vector<double> resting)
+    : vehicle_(vehicle), seed_(seed), plant_(plant), values_(std::move(resting)) {
+  values_.resize(vehicle.plant.value().inputs);
+  resting_ = values_;
+  values_.resize(vehicle.plant.value().values.size());
+}
 
 std::span<const double> LocalPlant::advance(Nanos until, std::span<const InputChange> changes) {
   if (now_ == kLongAgo) {
     now_ = until;
+    for (const InputChange& change : changes) values_.at(change.input) = change.value;
     if (before_callback) before_callback(now_);
     plant_.on_start(*this);
   }
@@ -39,6 +47,7 @@ std::span<const double> LocalPlant::advance(Nanos until, std::span<const InputCh
     values_.at(change.input) = change.value;
   }
   step_to(until);
+  if (const std::string* what = stray_failure()) check(false, *what);
   return std::span(values_).subspan(vehicle_.plant.value().inputs);
 }
 

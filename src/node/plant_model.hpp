@@ -20,18 +20,24 @@ class PlantModel {
  public:
   virtual ~PlantModel() = default;
 
-  // The first call starts the plant at that vehicle time. `changes` are in time order, and none is after
-  // `until`. Returns the outputs, which no longer change once the plant has died.
+  // The first call starts the plant at that vehicle time, with its changes already made. `changes` are in
+  // time order, and none is after `until`. Returns the outputs, which no longer change once the plant has
+  // died.
   virtual std::span<const double> advance(Nanos until, std::span<const InputChange> changes) = 0;
   // The run is over.
   virtual void finish() {}
   // Its first failed check, and how it died.
   [[nodiscard]] const std::vector<record::ProgramFailure>& failures() const { return failures_; }
+  // After the first call: the value of each input while nobody writes or forces it. Any that are left out are
+  // 0.
+  [[nodiscard]] const std::vector<double>& resting() const { return resting_; }
 
  protected:
   void fail(Nanos at, std::string cause, std::string error) {
     failures_.push_back({at, std::string(vehicle::kPlantName), 1, std::move(cause), std::move(error)});
   }
+
+  std::vector<double> resting_;
 
  private:
   std::vector<record::ProgramFailure> failures_;
@@ -40,7 +46,8 @@ class PlantModel {
 // A plant in this process. What it throws passes through advance().
 class LocalPlant final : public PlantModel, public PlantHost {
  public:
-  LocalPlant(const vehicle::Vehicle& vehicle, std::uint64_t seed, Plant& plant);
+  LocalPlant(const vehicle::Vehicle& vehicle, std::uint64_t seed, Plant& plant,
+             std::vector<double> resting = {});
 
   std::span<const double> advance(Nanos until, std::span<const InputChange> changes) override;
   [[nodiscard]] Nanos now() const override { return now_; }

@@ -15,6 +15,8 @@ namespace kestrel::os {
 namespace {
 
 bool output_is_the_result = true;
+std::FILE* const kPlainOutput = stdout;
+std::FILE* const kPlainError = stderr;
 
 // If it fails, errno says why.
 bool write_all(int descriptor, std::string_view bytes) {
@@ -50,12 +52,16 @@ ssize_t write_output(void* /*cookie*/, const char* bytes, std::size_t size) {
   return static_cast<ssize_t>(size);
 }
 
+void point_at(std::FILE* other, std::FILE*& file, std::ostream& stream) {
+  file = other;
+  stream.rdbuf(new __gnu_cxx::stdio_sync_filebuf<char>(file));  // in use until after main()
+}
+
 void wrap(std::FILE*& file, std::ostream& stream, cookie_write_function_t* write, int buffering) {
   std::FILE* wrapped = ::fopencookie(nullptr, "w", {nullptr, write, nullptr, nullptr});
   checked(wrapped != nullptr ? 0 : -1, "fopencookie");
   std::setvbuf(wrapped, nullptr, buffering, 0);
-  file = wrapped;
-  stream.rdbuf(new __gnu_cxx::stdio_sync_filebuf<char>(file));  // in use until after main()
+  point_at(wrapped, file, stream);
 }
 
 }  // namespace
@@ -63,6 +69,11 @@ void wrap(std::FILE*& file, std::ostream& stream, cookie_write_function_t* write
 void wrap_output() {
   wrap(stdout, std::cout, write_output, ::isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
   wrap(stderr, std::cerr, write_error, _IONBF);
+}
+
+void unwrap_output() {
+  point_at(kPlainOutput, stdout, std::cout);
+  point_at(kPlainError, stderr, std::cerr);
 }
 
 void outlive_output() { output_is_the_result = false; }

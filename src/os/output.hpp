@@ -7,6 +7,8 @@ namespace kestrel::os {
 // Replaces `stdout` and `stderr`, which then wait for room. Use dup2() on their numbers, and not freopen() or
 // fileno(). A write to `stderr` never fails. One to `stdout` does, and a broken pipe ends the process.
 void wrap_output();
+// For a child that runs foreign code without an exec.
+void unwrap_output();
 
 // For a command that keeps its results in files: from now on, a write to `stdout` never fails either.
 void outlive_output();

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <fstream>
 
+#include "sim/plant_rows.hpp"
+
 namespace kestrel::report {
 namespace {
 
@@ -57,7 +59,7 @@ void seek_row(std::ifstream& input, Nanos at) {
 
 }  // namespace
 
-void read_plant_log(const std::filesystem::path& file, const vehicle::Plant& plant, const Grid& grid,
+void read_plant_log(const std::filesystem::path& file, const Grid& grid,
                     const std::map<std::string_view, Curve*>& curves) {
   std::ifstream input(file, std::ios::binary);
   std::string line;
@@ -69,8 +71,9 @@ void read_plant_log(const std::filesystem::path& file, const vehicle::Plant& pla
       columns.push_back(curves.contains(name) ? curves.at(name) : nullptr);
   };
   take_heading();
-  // A resume that changed the plant has added another heading, which must not be skipped.
-  if (names_in_heading(line) == plant.values) seek_row(input, grid.from);
+  seek_row(input, grid.from);
+  line = sim::last_heading(input, input.tellg());
+  if (!line.empty()) take_heading();
   while (std::getline(input, line).good()) {
     if (line.starts_with("time_s,")) take_heading();
     const std::optional<Nanos> at = time_of_row(line);

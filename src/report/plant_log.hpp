@@ -5,13 +5,12 @@
 #include <map>
 
 #include "report/curve.hpp"
-#include "vehicle/vehicle.hpp"
 
 namespace kestrel::report {
 
 // Adds the rows within the grid to the curves, which are given by the values' names. The file may be missing,
 // or still growing. A line or field that cannot be read is passed over.
-void read_plant_log(const std::filesystem::path& file, const vehicle::Plant& plant, const Grid& grid,
+void read_plant_log(const std::filesystem::path& file, const Grid& grid,
                     const std::map<std::string_view, Curve*>& curves);
 
 }  // namespace kestrel::report

@@ -21,8 +21,7 @@ Plotter::Plotter(const std::filesystem::path& folder, const vehicle::Vehicle& ve
       plotted_[quantity.stream] = true;
     }
   }
-  if (vehicle.plant && !of_plant.empty())
-    read_plant_log(folder / sim::kPlantLog, *vehicle.plant, grid, of_plant);
+  if (vehicle.plant && !of_plant.empty()) read_plant_log(folder / sim::kPlantLog, grid, of_plant);
 }
 
 void Plotter::on_body(ByteSpan body) {

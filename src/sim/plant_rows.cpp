@@ -20,6 +20,20 @@ bool is_dropped(std::string_view row, std::span<const record::Gap> gaps) {
 
 }  // namespace
 
+std::string last_heading(std::istream& log, std::streamoff before) {
+  std::string heading;
+  log.seekg(0);
+  for (std::streamoff at = 0; at < before && log.good();) {
+    if (log.peek() == 't') {
+      std::getline(log, heading);
+      at += std::ssize(heading) + 1;
+    } else {
+      at += log.ignore(std::numeric_limits<std::streamsize>::max(), '\n').gcount();
+    }
+  }
+  return heading;
+}
+
 bool PlantRows::drop(std::span<const record::Gap> gaps) {
   if (gaps.empty() || gaps.back().to - dropped_to_ <= keep_ / 2) return false;
   dropped_to_ = gaps.back().to;

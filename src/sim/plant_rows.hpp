@@ -1,4 +1,4 @@
-// Keeps the plant's log to the times that the record still has.
+// The plant's log: which heading its rows stand under, and keeping it to the times that the record still has.
 #pragma once
 
 #include <filesystem>
@@ -6,6 +6,9 @@
 #include "record/run.hpp"
 
 namespace kestrel::sim {
+
+// The last heading that begins before that offset, or nothing. A resume that changes the plant adds one.
+std::string last_heading(std::istream& log, std::streamoff before);
 
 class PlantRows {
  public:

@@ -17,26 +17,54 @@ constexpr std::size_t kPositionsKept = 1 << 16;
 void ProgramChecks::add(const node::Claim& claim) {
   std::string text(claim.text.data(), ::strnlen(claim.text.data(), claim.text.size()));
   if (claim.kind == node::Claim::Kind::state) {
-    if (states_.size() < kMostStates || states_.contains(text)) return compare(states_[text], claim);
+    if (states_.size() < kMostStates || states_.contains(text)) {
+      const GivenState given{text, claim.position, claim.digest, claim.at, claim.life, claim.node};
+      if (compare(states_[text], given) && file_) keep(given);
+      return;
+    }
     text = fmt::format("check_state was given more than {} names", kMostStates);
   }
   assertions_.try_emplace(claim.node, record::ProgramFailure{claim.at, vehicle_.nodes[claim.node].name,
                                                              claim.life, "assertion", text});
 }
 
-void ProgramChecks::compare(State& state, const node::Claim& claim) {
-  if (state.differed && !state.camps.contains(claim.position)) return;
-  std::vector<Camp>& camps = state.camps[claim.position];
-  if (const auto same = std::ranges::find(camps, claim.digest, &Camp::digest); same != camps.end()) {
-    same->nodes |= only(claim.node);
+bool ProgramChecks::compare(State& state, const GivenState& given) {
+  if (state.differed && !state.camps.contains(given.position)) return false;
+  std::vector<Camp>& camps = state.camps[given.position];
+  const bool first = camps.empty();
+  if (const auto same = std::ranges::find(camps, given.digest, &Camp::digest); same != camps.end()) {
+    same->nodes |= only(given.node);
   } else if (camps.size() < kMaxNodes) {
-    camps.push_back({claim.digest, only(claim.node), claim.at, claim.life, claim.node});
+    camps.push_back({given.digest, only(given.node), given.at, given.life, given.node});
   }
   if (camps.size() > 1) {
-    state = {.camps = {{claim.position, camps}}, .differed = true};
+    state = {.camps = {{given.position, camps}}, .differed = true};
   } else if (state.camps.size() > kPositionsKept) {
     state.camps.erase(state.camps.begin());
   }
+  return first;
+}
+
+// Later ones are from after a backup that has been restored, whose positions may be used again.
+void ProgramChecks::keep_states_in(const std::filesystem::path& file, Nanos earlier_end) {
+  for (const GivenState& given : file_.emplace(file).read()) {
+    if (given.at <= earlier_end && given.node < vehicle_.nodes.size()) compare(states_[given.name], given);
+  }
+  rewrite_file();
+}
+
+void ProgramChecks::keep(const GivenState& given) {
+  file_.value().append(given);
+  if (file_.value().lines() > 2 * kPositionsKept * states_.size()) rewrite_file();
+}
+
+void ProgramChecks::rewrite_file() {
+  std::vector<GivenState> kept;
+  for (const auto& [name, state] : states_) {
+    for (const auto& [position, camps] : state.camps)
+      kept.push_back({name, position, camps[0].digest, camps[0].at, camps[0].life, camps[0].first});
+  }
+  file_.value().replace(kept);
 }
 
 // The smallest camp is the likeliest to be wrong.

@@ -5,6 +5,7 @@
 
 #include "node/turn.hpp"
 #include "record/run.hpp"
+#include "sim/state_file.hpp"
 
 namespace kestrel::sim {
 
@@ -12,6 +13,8 @@ class ProgramChecks {
  public:
   explicit ProgramChecks(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {}
 
+  // Takes in the states that earlier parts gave up to that time, and adds this part's to the file.
+  void keep_states_in(const std::filesystem::path& file, Nanos earlier_end);
   void add(const node::Claim& claim);
   // The first failed assertion of each node, and the first difference in each state.
   [[nodiscard]] std::vector<record::ProgramFailure> failures() const;
@@ -31,12 +34,16 @@ class ProgramChecks {
     bool differed = false;
   };
 
-  static void compare(State& state, const node::Claim& claim);
+  // True if it is the first at its position.
+  static bool compare(State& state, const GivenState& given);
+  void keep(const GivenState& given);
+  void rewrite_file();
   [[nodiscard]] record::ProgramFailure difference_in(const std::string& name, const State& state) const;
 
   const vehicle::Vehicle& vehicle_;
   std::map<std::string, State> states_;
   std::map<NodeId, record::ProgramFailure> assertions_;
+  std::optional<StateFile> file_;
 };
 
 }  // namespace kestrel::sim

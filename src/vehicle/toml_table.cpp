@@ -134,7 +134,8 @@ std::vector<std::string> TomlTable::texts(std::string_view key) const {
 std::optional<double> TomlTable::number(std::string_view key, double low, double high) const {
   if (find(key) == nullptr) return std::nullopt;
   if (!find(key)->is_number()) wrong_type(key, "a number");
-  const double value = find(key)->value_or(HUGE_VAL);
+  const double value = find(key)->is_integer() ? static_cast<double>(find(key)->as_integer()->get())
+                                               : find(key)->value_or(HUGE_VAL);
   if (!(value >= low && value <= high)) {
     fail(key, fmt::format("{} is {}, but must be from {} to {}", toml_key(key), value, low, high));
   }

@@ -5,11 +5,14 @@ import subprocess
 STRICT = "-Wall -Wextra -Wpedantic -Wconversion -Wshadow -Werror".split()
 
 
-def compile_c(binary, source, program, *options):
-    flags = subprocess.check_output(
+def flags_for(binary):
+    return subprocess.check_output(
         ["pkg-config", "--cflags", "--libs", binary.parent / "kestrel.pc"], text=True
-    )
-    command = ["cc", "-std=c99", *STRICT, *options, source, "-o", program, *flags.split()]
+    ).split()
+
+
+def compile_c(binary, source, program, *options):
+    command = ["cc", "-std=c99", *STRICT, *options, source, "-o", program, *flags_for(binary)]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr[:4000]
     return program

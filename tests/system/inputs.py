@@ -1,5 +1,6 @@
 """The vehicles and scenarios that tests/ keeps as files. See tests/corpus/README.md."""
 
+import json
 import tomllib
 from pathlib import Path
 
@@ -16,3 +17,13 @@ CORPUS = {
 def files_of(name):
     """The vehicle and the scenario of an input of the corpus."""
     return CORPUS[name]["folder"] / "vehicle.toml", CORPUS[name]["folder"] / "scenario.toml"
+
+
+def toml(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{toml(str(key))} = {toml(one)}" for key, one in value.items()) + "}"
+    return (
+        f"[{', '.join(map(toml, value))}]"
+        if isinstance(value, list)
+        else json.dumps(value, ensure_ascii=False)
+    )

@@ -1,8 +1,10 @@
 """Plants that are FMUs: one that PythonFMU exports for FMI 2, and one in C for FMI 3."""
 
 import csv
+import functools
 import os
 import re
+import resource
 import subprocess
 import zipfile
 from pathlib import Path
@@ -14,6 +16,7 @@ from runs import summary_of
 pytestmark = needs_fmi
 
 PYTHON_TANK = """
+import os, subprocess
 from pythonfmu import Boolean, Fmi2Slave, Integer, Real, String
 from pythonfmu import Fmi2Causality as Is, Fmi2Variability as Varies
 
@@ -30,6 +33,15 @@ class Tank(Fmi2Slave):
         self.register_variable(Integer("negated", causality=Is.output, variability=Varies.discrete))
         self.register_variable(Boolean("full", causality=Is.output, variability=Varies.discrete))
         self.register_variable(String("label", causality=Is.output, variability=Varies.discrete))
+        self.first = 0.0
+        self.register_variable(Real("first", causality=Is.output))
+
+    def enter_initialization_mode(self):
+        assert self.inflow == 7, "FMI 2 allows no input to be set yet"
+        self.first = self.level
+        print("it has begun")
+        if os.path.exists(solver := self.resources + "/solver"):
+            subprocess.run(solver)
 
     def do_step(self, time, span):
         self.level += self.inflow / self.area * span
@@ -49,6 +61,7 @@ DESCRIPTION = """<?xml version="1.0" encoding="UTF-8"?>
     <Int32 name="negated" valueReference="6"/>
     <Boolean name="full" valueReference="7"/>
     <Float64 name="label" valueReference="8"><Dimension start="3"/></Float64>
+    <Int64 name="epoch" valueReference="9" causality="parameter" variability="tunable" start="0"/>
   </ModelVariables>
   <ModelStructure><Output valueReference="3"/></ModelStructure>
 </fmiModelDescription>
@@ -86,21 +99,28 @@ def binaries(tmp_path_factory):
 
 @pytest.fixture
 def fly(kestrel, six, binaries, tmp_path):
-    """`edit` is an OLD, NEW pair for the plant's table, FMI 3's description, and the place of its binary."""
+    """Each edit is an OLD, NEW pair for the plant's table, FMI 3's description, and its binary's place."""
 
-    def run(version, edit=("", ""), scenario=FILLING, status=0, command=("run", "--in-process")):
+    def run(version, *edits, scenario=FILLING, status=0, command=("run", "--in-process"), **options):
+        def edited(text):
+            return functools.reduce(lambda so_far, edit: so_far.replace(*edit), edits, text)
+
         if version == 2:
             (tmp_path / "tank.fmu").write_bytes((binaries / "Tank.fmu").read_bytes())
         elif version == 3:
             with zipfile.ZipFile(tmp_path / "tank.fmu", "w") as fmu:
-                fmu.writestr("modelDescription.xml", DESCRIPTION.replace(*edit))
-                fmu.write(binaries / "tank.so", f"binaries/{os.uname().machine}-linux/tank.so".replace(*edit))
-        (tmp_path / "vehicle.toml").write_text(six.read_text() + PLANT.replace(*edit))
+                fmu.writestr("modelDescription.xml", edited(DESCRIPTION))
+                fmu.write(binaries / "tank.so", edited(f"binaries/{os.uname().machine}-linux/tank.so"))
+        (tmp_path / "vehicle.toml").write_text(six.read_text() + edited(PLANT))
         (tmp_path / "scenario.toml").write_text(scenario)
         (tmp_path / "temporary files").mkdir(exist_ok=True)
         files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml", "--out", tmp_path / "run"
         result = kestrel(
-            *command, *files, status=status, env=os.environ | {"TMPDIR": tmp_path / "temporary files"}
+            *command,
+            *files,
+            status=status,
+            env=os.environ | {"TMPDIR": tmp_path / "temporary files"},
+            **options,
         )
         assert list((tmp_path / "temporary files").iterdir()) == []
         return result
@@ -186,3 +206,80 @@ def test_an_fmu_that_fails_is_a_failure_of_the_plant(fly, tmp_path, version, tro
     (failure,) = summary["program_failures"]
     assert (failure["node"], failure["t"], summary["violations"]) == ("plant", 110_000, 0)
     assert error in failure["error"]
+
+
+TUNABLE_AREA = (('variability="fixed"', 'variability="tunable"'), ('"trouble"]', '"trouble", "area"]'))
+
+
+@pytest.mark.parametrize("own, edits", [(2, ()), (1, (("area = 2, ", ""),))])
+def test_a_parameter_has_its_own_value_before_and_after_a_force(fly, tmp_path, own, edits):
+    force = 'duration_s = 0.2\nforce = [{value = "area", to = 5, at_ms = 50, for_ms = 50}]'
+    fly(3, *TUNABLE_AREA, *edits, scenario=force)
+    assert [row["area"] for row in rows(tmp_path / "run")[2:18:5]] == [own, 5, own, own]
+
+
+@pytest.mark.parametrize("at_ms", [0, 50])
+@pytest.mark.parametrize("to", [0, 3])
+def test_a_force_reaches_a_parameter_and_from_time_0_its_initialization(fly, tmp_path, at_ms, to):
+    mapped = (
+        ('"trouble"]', '"trouble", "start"]'),
+        ("{ valve", '{ start = "level", valve'),
+        ('"full"]', '"first"]'),
+    )
+    fly(2, *mapped, scenario=f'duration_s = 0.1\nforce = [{{value = "start", to = {to}, at_ms = {at_ms}}}]')
+    last = rows(tmp_path / "run")[-1]
+    assert (last["first"], last["level"]) == (1 if at_ms else to, to)
+
+
+@pytest.mark.parametrize("version, line", [(2, "out: it has begun"), (3, "logging is on")])
+def test_what_an_fmu_prints_or_logs_is_kept(fly, tmp_path, version, line):
+    fly(version)
+    assert line in (tmp_path / "run/logs/plant.log").read_text()
+
+
+def test_a_patch_version_runs_and_a_whole_parameter_keeps_its_bits(fly, tmp_path):
+    fly(3, ('"3.0"', '"3.0.1"'), ("{ area", "{ epoch = 1800000000123456789, area"))
+    assert "epoch 1800000000123456789" in (tmp_path / "run/logs/plant.log").read_text()
+
+
+def test_a_structural_parameter_is_refused_as_such(fly):
+    assert (
+        '"area" is a structural parameter'
+        in fly(3, ('"parameter"', '"structuralParameter"'), status=2).stderr
+    )
+
+
+@pytest.fixture
+def with_member(fly, tmp_path):
+    def add(name, contents):
+        fly(2)
+        with zipfile.ZipFile(tmp_path / "tank.fmu", "a") as fmu:
+            fmu.writestr(name, contents)
+        return tmp_path / "tank.fmu"
+
+    return add
+
+
+def test_a_damaged_member_is_refused(fly, with_member):
+    file = with_member("resources/table", "thrust 99.8")
+    file.write_bytes(file.read_bytes().replace(b"thrust 99.8", b"thrust 98.8"))
+    assert '"resources/table" is damaged' in fly(None, status=2).stderr
+
+
+def test_a_member_that_cannot_be_written_whole_is_refused(fly, with_member):
+    with_member("resources/table", bytes(9 << 20))
+    limit = functools.partial(resource.setrlimit, resource.RLIMIT_FSIZE, (8 << 20, 8 << 20))
+    assert '"resources/table" cannot be unpacked' in fly(None, status=2, preexec_fn=limit).stderr
+
+
+@pytest.mark.parametrize("name", ["../outside", "resources/../../outside", "..\\outside", "{}/outside"])
+def test_nothing_is_unpacked_outside_its_folder(fly, with_member, tmp_path, name):
+    with_member(name.format(tmp_path / "temporary files"), "")
+    assert "lies outside it" in fly(None, status=2).stderr
+
+
+@pytest.mark.parametrize("name", ["resources/solver", "resources\\solver"])
+def test_an_fmu_can_run_its_own_program(fly, with_member, tmp_path, name):
+    with_member(name, "#!/bin/sh\necho solved")
+    fly(None)
+    assert "solved" in (tmp_path / "run/logs/plant.log").read_text()

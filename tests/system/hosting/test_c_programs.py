@@ -25,6 +25,7 @@ void* submit_one(void* result) {
   *(int64_t*)result = kestrel_submit(STATE, "1", 1);
   return NULL;
 }
+void* fail_a_check(void* unused) { return kestrel_check(false, "failed"), unused; }
 int main(void) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   EXPECT(kestrel_leave() == KESTREL_INVALID && kestrel_now() == 0 && kestrel_get_vehicle() == NULL);
@@ -264,3 +265,47 @@ def test_a_header_outlives_a_new_stream_but_not_a_changed_one(build, said, vehic
         vehicle.write_text(changed)
         assert said(status=1) == []
         assert re.search("heater.state has been .* `kestrel plan --c`", failure_in(tmp_path)[1])
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        'kestrel_sleep_until(KESTREL_FOREVER); kestrel_check(false, "failed");',
+        'kestrel_finish(); kestrel_check(false, "failed"); return 0;',
+        "kestrel_check(false, NULL);",
+        "pthread_t other; pthread_create(&other, NULL, fail_a_check, NULL); pthread_join(other, NULL);",
+    ],
+)
+def test_a_false_check_fails_the_run_even_if_the_call_fails(build, said, tmp_path, body):
+    build(body)
+    said(status=1)
+    assert "failed" in summary_of(tmp_path / "run")["program_failures"][0]["error"]
+
+
+def test_a_stream_that_a_resume_retires_fails_the_start(kestrel, build, said, vehicle, tmp_path):
+    build("")
+    said()
+    vehicle.write_text(vehicle.read_text().replace("heater.state", "heater.mode"))
+    result = kestrel("run", vehicle, "--resume", "--duration", 0.1, "--out", tmp_path / "run", status=1)
+    assert "stream heater.state has been removed" in result.stdout + result.stderr
+
+
+def test_a_stream_that_was_retired_already_does_not(build, said, vehicle):
+    vehicle.write_text(vehicle.read_text().replace('"heater.state"', '"heater.state"\nretired = true'))
+    build("EXPECT(kestrel_get_vehicle()->streams[STATE].retired);")
+    assert said() == ["done"]
+
+
+def test_a_time_driven_program_may_pick_its_time_after_an_event(build, said, binary, vehicle, tmp_path):
+    build(
+        """while (await(KESTREL_EVENT_MESSAGE))
+             if (event.stream == READING && kestrel_sleep_until(kestrel_now() + MS) == KESTREL_OK)
+               kestrel_submit(STATE, "1", 1);"""
+    )
+    source = tmp_path / "heater.c"
+    source.write_text(source.read_text().replace("{.streams", "{.time_driven = true, .streams"))
+    compile_c(binary, source, tmp_path / "heater")
+    vehicle.write_text(vehicle.read_text().replace("period_ms = 500", "period_ms = 47"))
+    said(duration_s=2)
+    summary = summary_of(tmp_path / "run")
+    assert summary["accepted"] > 60 and "held_commands" not in summary["counters"]

@@ -278,3 +278,14 @@ def test_keep_bounds_the_log_too(tank, tmp_path):
     times = [round(1000 * row["time_s"]) for row in plant_log(tmp_path / "run")]
     assert times == list(range(times[0], times[-1] + 1)) and times[-1] >= 3499
     assert times[0] == pytest.approx(1000 * gap["to_s"], abs=1)
+
+
+def test_a_change_of_its_values_that_is_undone_gets_its_heading_again(kestrel, tank, environment, tmp_path):
+    tank()
+    words = tank.write()
+    first = words[1].read_text()
+    for text in first.replace('["valve"]', '["drain", "valve"]'), first, first:
+        words[1].write_text(text)
+        kestrel(*words, "--resume", env=environment)
+    headings = re.findall("time_s.*", (tmp_path / "run/logs/plant.csv").read_text())
+    assert ["drain" in heading for heading in headings] == [False, True, False]

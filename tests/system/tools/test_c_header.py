@@ -1,6 +1,5 @@
 """The code that `kestrel plan --c` generates, held against canmatrix."""
 
-import json
 import math
 import random
 import re
@@ -10,18 +9,9 @@ from decimal import Decimal
 import canmatrix
 import pytest
 from c_programs import STRICT, compile_c
+from inputs import toml
 
 CHECKED = "-fsanitize=undefined,float-cast-overflow", "-fno-sanitize-recover=all"
-
-
-def toml(value):
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{toml(str(key))} = {toml(one)}" for key, one in value.items()) + "}"
-    return (
-        f"[{', '.join(map(toml, value))}]"
-        if isinstance(value, list)
-        else json.dumps(value, ensure_ascii=False)
-    )
 
 
 @pytest.fixture

@@ -149,3 +149,16 @@ def test_a_devices_signal_is_one_curve_through_a_change_of_gateway(kestrel, root
     (points,) = curves("--plot", "count", folder=tmp_path / "run").values()
     assert [value for _, value in points] == [line["signals"]["count"] for line in readings]
     assert readings[-1]["via"] == "gw-b"
+
+
+@pytest.mark.parametrize("start", [100, 400, 700])
+def test_a_stretch_is_read_by_the_heading_that_it_stands_under(curves, flight, tmp_path, start):
+    shutil.copytree(flight, tmp_path / "run")
+    usual = (flight / "logs/plant.csv").read_text().partition("\n")[0].split(",")[1:]
+    with (tmp_path / "run/logs/plant.csv").open("w") as log:
+        for part, names in enumerate([usual, ['"added"', *usual], usual]):
+            print("time_s", *names, sep=",", file=log)
+            for row in range(3000 * part, 3000 * part + 3000):
+                print(row / 1e4, *(int(name == '"angle"') for name in names), sep=",", file=log)
+    stretch = "--plot", "plant:angle", "--from-ms", start, "--to-ms", start + 10
+    assert {value for _, value in curves(*stretch, folder=tmp_path / "run")["plant:angle"]} == {1}

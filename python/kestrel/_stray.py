@@ -1,0 +1,27 @@
+"""Makes the exceptions that Python would only print fail the run, such as those of threads and `atexit`."""
+
+import functools
+import sys
+import threading
+
+from kestrel import _core
+
+
+def note(error: BaseException | None) -> None:
+    if not isinstance(error, SystemExit):
+        _core.note_stray_failure(f"{type(error).__name__}: {error}".encode(errors="backslashreplace"))
+
+
+@functools.cache
+def watch() -> None:
+    print_of_thread, print_unraisable = threading.excepthook, sys.unraisablehook
+
+    def of_thread(caught: threading.ExceptHookArgs) -> None:
+        print_of_thread(caught)
+        note(caught.exc_value)
+
+    def unraisable(caught: "sys.UnraisableHookArgs") -> None:
+        print_unraisable(caught)
+        note(caught.exc_value)
+
+    threading.excepthook, sys.unraisablehook = of_thread, unraisable
