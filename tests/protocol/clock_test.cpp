@@ -157,6 +157,25 @@ TEST_P(Clocks, AReplayThatPassesItsSealMovesNoClock) {
   EXPECT_EQ(error(kListener), 30us);
 }
 
+TEST_P(Clocks, GoOnThroughEachLapOfAReadingAndTellItToANodeWithoutTime) {
+  const Nanos lap_ends = kClockGrain * (std::int64_t{1 + GetParam() % 7} << kTime.value_bits) - 1s;
+  for (Keeper& node : nodes) {
+    if (node.context.self < kListener)
+      node.context.ports.battery_offset = lap_ends - 200ms - node.context.now;
+    node.context.ports.battery_set_at = node.context.now;
+    std::construct_at(&node.clock, node.context, node.changes)->begin(2, true);
+    node.shown = kLongAgo;
+  }
+  for (int turn = 0; turn < 20; ++turn) {
+    pass(20ms);
+    ASSERT_TRUE(read(0));
+  }
+  for (const Keeper& node : nodes) {
+    EXPECT_EQ(error(node.context.self), 30us);
+    EXPECT_LT(std::chrono::abs(node.shown - lap_ends - 206ms), 1ms);
+  }
+}
+
 TEST_P(Clocks, AReadingCountsOnlyOnceItIsConfirmed) {
   pass(80ms);
   for (int pair = 0; pair < 2; ++pair) {

@@ -51,7 +51,8 @@ def lengthen(record, seconds):
 
 
 # Just short of 2³² µs, of 2³² ms, of the last nanosecond that a double holds, and of a year.
-@pytest.mark.parametrize("age_s", [4293, 4_294_965, 9_007_197, YEAR_S - 2])
+# Then in later laps of a reading, which takes nine years for one.
+@pytest.mark.parametrize("age_s", [4293, 4_294_965, 9_007_197, YEAR_S - 2, 10 * YEAR_S, 30 * YEAR_S])
 def test_a_run_goes_on_at_any_age(kestrel, six, history_of, tmp_path, age_s):
     run = ["run", six, "--out", tmp_path / "run"]
     kestrel(*run, "--duration", 0.1)
