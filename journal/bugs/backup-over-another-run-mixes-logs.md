@@ -15,7 +15,7 @@ rig-adopts-a-foreign-disk-with-a-lost-label). Now whatever is left can disown a 
 
 **Considered.** A file that names the highest segment would also catch a backup over the same part. But it cannot tell this log's segments, which `log` should read, from another's.
 
-**Left.** A foreign segment that is copied alone over one of the same name has that one's label.
+**Left.** A foreign segment that is copied alone over one of the same name has that one's label. That was mended later: see copied-segment-of-another-run-replaces-accepted.
 
 **Cost.** One small file for each megabyte of log.
 

@@ -8,6 +8,7 @@
 #include "deploy/deployment.hpp"
 #include "flatsat/folder.hpp"
 #include "flatsat/histories.hpp"
+#include "flatsat/own_disk.hpp"
 #include "junit/gate.hpp"
 #include "provenance/provenance.hpp"
 #include "record/history_parser.hpp"
@@ -150,7 +151,7 @@ class CheckCommand final : public Command {
   }
 
   [[nodiscard]] int check_flatsat(const record::RunInfo& info) const {
-    const verify::RecoveredLog log = verify::disk_log(directory_);
+    const verify::RecoveredLog log = verify::disk_log(flatsat::own_disks(directory_));
     verify::Checker checker(info, log.retained_from);
     const auto failures = flatsat::replay(directory_, info.vehicle, checker);
     verify::Verdict verdict = checker.finish(log);

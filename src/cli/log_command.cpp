@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "disk/agreed_log.hpp"
 #include "flatsat/folder.hpp"
+#include "flatsat/own_disk.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "store/disk_marks.hpp"
@@ -90,8 +91,9 @@ class LogCommand final : public Command {
   int recover(const vehicle::Vehicle& vehicle, const record::Lineage& lineage,
               verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
-    const auto disks =
-        store::own_disks(directory_, lineage, vehicle_file_.empty() && !flatsat::is_folder(directory_));
+    const auto disks = flatsat::is_folder(directory_)
+                           ? flatsat::own_disks(directory_)
+                           : store::own_disks(directory_, lineage, vehicle_file_.empty());
     disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
     auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);

@@ -82,10 +82,13 @@ void LinuxBoard::load(BusId /*bus*/, int /*mailbox*/, const can::Frame& frame) {
   write();
 }
 
-void LinuxBoard::write() { unwritten_ = unwritten_ && !socket_.write(handed_); }
+void LinuxBoard::write() {
+  if (disk_.own.serve(socket_)) unwritten_ = unwritten_ && !socket_.write(handed_);
+}
 
 std::optional<can::Event> LinuxBoard::read() {
   std::optional<can::Event> event = socket_.read();
+  while (event && !disk_.own.passes(*event, socket_)) event = socket_.read();
   if (!event) return event;
   // The kernel's timestamps are late, and the stack's must not be.
   event->started = event->at = last_event_ = std::max(last_event_, event->at - jitter_);

@@ -7,6 +7,7 @@
 #include "disk/disk_log.hpp"
 #include "firmware/board.hpp"
 #include "flatsat/life_record.hpp"
+#include "flatsat/own_disk.hpp"
 #include "flatsat/segment_sockets.hpp"
 #include "flatsat/stop_signal.hpp"
 #include "socketcan/socket.hpp"
@@ -14,6 +15,7 @@
 namespace kestrel::flatsat {
 
 struct Disk {
+  OwnDisk& own;
   std::shared_ptr<disk::Medium> medium;
   std::unique_ptr<disk::DiskLog> log;  // null unless the node is a computer
 };

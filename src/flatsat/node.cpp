@@ -36,9 +36,9 @@ void keep_to_first_processor() {
 }
 
 // It is never commissioned, since an empty folder may as well be one whose log was lost.
-Disk open_disk(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self, LifeRecord& record) {
-  if (!vehicle.nodes[self].is_computer()) return {};
-  const auto medium = disk::file_medium(disk::disk_folder(placement.folder, self));
+Disk open_disk(OwnDisk& own, const vehicle::Vehicle& vehicle, NodeId self, LifeRecord& record) {
+  if (!vehicle.nodes[self].is_computer()) return {own, nullptr, nullptr};
+  const auto medium = own.medium();
   if (record.life() > 1 && disk::is_empty(*medium)) {
     record.add(record::Fault{
         .at = socketcan::steady_now(), .kind = record::FaultKind::restart, .disk = record::DiskFate::empty});
@@ -46,7 +46,7 @@ Disk open_disk(const Placement& placement, const vehicle::Vehicle& vehicle, Node
   disk::LogOptions options = node::log_options(vehicle, {});
   options.puts_off_syncs = false;
   options.overlaps_syncs = false;
-  return {medium, std::make_unique<disk::DiskLog>(medium, options)};
+  return {own, medium, std::make_unique<disk::DiskLog>(medium, options)};
 }
 
 void require_segments(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self) {
@@ -120,9 +120,12 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
   deploy::require_room(vehicle, deploy::kDefaultProtocol);
   const socketcan::Interface interface = socketcan::find_interface(placement.interface);
   if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
-  const socketcan::Socket trial(interface);
+  socketcan::Socket trial(interface);
   require_segments(placement, vehicle, *self);
   NodeFolder(placement.folder, placement.node).prepare(vehicle);
+  if (!vehicle.nodes[*self].is_computer()) return;
+  const deploy::CoreLayout layout(vehicle::without_retired_load(vehicle));
+  OwnDisk(layout.plan(), *self, placement.folder).ask_around(trial);
 }
 
 void run(const Placement& placement, node::Application& application) {
@@ -137,8 +140,9 @@ void run(const Placement& placement, node::Application& application) {
   ::prctl(PR_SET_TIMERSLACK, 1);
 
   const os::FileLock lock = folder.lock();
+  OwnDisk own(plan, self, placement.folder);
   LifeRecord record(folder, vehicle, self);
-  const Disk disk = open_disk(placement, vehicle, self, record);
+  const Disk disk = open_disk(own, vehicle, self, record);
   // Last, so that no frames pile up in the socket while the disk is read.
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);

@@ -51,6 +51,14 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
           : "the changed vehicle would excuse a breach in its record; resume it with the one it had");
 }
 
+// Otherwise the run's own disks may differ from what some node delivered.
+bool has_one_order(const record::Reader& reader) {
+  verify::Checker checker(reader.info());
+  reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
+  const verify::Verdict verdict = checker.finish({});
+  return verdict[verify::Promise::agreement].breaches + verdict[verify::Promise::order].breaches == 0;
+}
+
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
@@ -70,8 +78,12 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     const fs::path disk = disk::disk_folder(options.folder, node);
     const auto [kinship, last] = store::require_kin(disk, info.lineage);
     highest[node] = last;
-    if (kinship == store::Kinship::unmarked) parts.add(disk, info.vehicle);
     if (kinship == store::Kinship::blank) return;
+    if (kinship == store::Kinship::unmarked) {
+      parts.add(disk, info.vehicle);
+    } else if (store::has_bare_labels(disk) && has_one_order(reader)) {
+      parts.add_for_entries(disk, info.vehicle);
+    }
     const store::Reach reach = store::reach_of(disk);
     admission.disks_date = std::max(admission.disks_date, std::chrono::seconds(reach.date_s));
     admission.log_from = std::max(admission.log_from, reach.retained_from);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "disk/disk_log.hpp"
+#include "disk/label.hpp"
 #include "record/reader.hpp"
 #include "store/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
@@ -30,6 +31,7 @@ struct DiskMark {
   record::Position end = 0;  // of its entries, when the last part was added
   bool adopted = false;      // it had no mark until then
   bool doubted = false;      // the mark or a label is missing or damaged. This is not stored.
+  fs::path intruder{};       // a segment that belies its label. Likewise.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskMark, lineage, end, adopted)
 
@@ -41,7 +43,9 @@ std::uint64_t checksum_of(const nlohmann::json& mark) {
 DiskMark read_mark_file(const fs::path& path) {
   if (std::error_code unreadable; !is_regular_file(path, unreadable)) return {};
   try {
-    const auto file = nlohmann::json::parse(std::ifstream(path));
+    std::string line;
+    std::getline(std::ifstream(path), line);
+    const auto file = nlohmann::json::parse(line);
     return file.at("xxh3") == checksum_of(file.at("mark")) ? file.at("mark").get<DiskMark>() : DiskMark{};
   } catch (const std::exception&) {
     return {};  // damage must not disown a disk
@@ -80,7 +84,11 @@ bool begins_with(const record::Lineage& lineage, const record::Lineage& start) {
 DiskMark read_mark(const fs::path& disk) {
   DiskMark mark = read_mark_file(disk / kMarkFile);
   bool doubted = mark.lineage.empty();
-  for (const fs::path& segment : used_segments(disk)) {
+  const std::vector<fs::path> segments = used_segments(disk);
+  for (std::size_t left = segments.size(); const fs::path& segment : segments) {
+    // What the samples miss is found by whoever reads it.
+    constexpr std::size_t kReadWhole = 16;
+    if (disk::belies_label(segment, left-- <= kReadWhole)) return {.lineage = kMixed, .intruder = segment};
     const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
     doubted |= label.empty() && exists(segment);  // its computer may just have dropped it
     if (begins_with(mark.lineage, label)) continue;
@@ -89,6 +97,13 @@ DiskMark read_mark(const fs::path& disk) {
   }
   mark.doubted = doubted;
   return mark;
+}
+
+std::string why_mixed(const fs::path& disk) {
+  const fs::path intruder = read_mark(disk).intruder;
+  if (intruder.empty()) return fmt::format("{} {}", disk.string(), kIsMixed);
+  return fmt::format("{} {}; move it away, and its computer is refilled from the others", intruder.string(),
+                     disk::kBeliesLabel);
 }
 
 record::Position end_of(const fs::path& disk) {
@@ -182,16 +197,20 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
     fs::create_directories(disk);
     // A label may have the word of a resume that was refused. It goes first, so that no crash leaves a
     // mixture.
-    std::vector<fs::path> labels;
-    for (const fs::path& segment : used_segments(disk)) {
+    std::vector<fs::path> unlabelled;
+    const std::vector<fs::path> segments = used_segments(disk);
+    for (const fs::path& segment : segments) {
       const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
       if (label.empty() || !begins_with(lineage, label))
-        fs::remove(labels.emplace_back(disk::label_of(segment)));
+        fs::remove(disk::label_of(unlabelled.emplace_back(segment)));
     }
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,
                         nlohmann::json{{"mark", mark}, {"xxh3", checksum_of(mark)}}.dump() + '\n');
-    for (const fs::path& label : labels) fs::copy_file(disk / kMarkFile, label);
+    std::ranges::for_each(unlabelled, disk::make_label);
+    for (const fs::path& segment : segments) {
+      if (!disk::Label(segment).lists_blocks()) disk::complete_label(segment);
+    }
   } catch (const std::runtime_error&) {
     return;
   }
@@ -206,6 +225,11 @@ bool has_stray_segment(const fs::path& disk) {
   return exists(disk / kMarkFile) && !std::ranges::all_of(used_segments(disk), [](const fs::path& segment) {
            return exists(disk::label_of(segment));
          });
+}
+
+bool has_bare_labels(const fs::path& disk) {
+  const std::vector<fs::path> segments = used_segments(disk);
+  return std::ranges::none_of(segments, [](const fs::path& one) { return disk::Label(one).lists_blocks(); });
 }
 
 record::Lineage lineage_of(const fs::path& disk) { return parts_served(disk, read_mark(disk)); }
@@ -230,10 +254,13 @@ std::optional<record::Position> highest_on(const fs::path& disk) {
   return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
+void require_unmixed(const fs::path& disk) {
+  if (lineage_of(disk) == kMixed) throw vehicle::InputError(why_mixed(disk));
+}
+
 Kin require_kin(const fs::path& disk, const record::Lineage& lineage) {
   const Kinship kinship = kinship_of(disk, lineage);
-  if (kinship == Kinship::foreign && lineage_of(disk) == kMixed)
-    throw vehicle::InputError(fmt::format("{} {}", disk.string(), kIsMixed));
+  if (kinship == Kinship::foreign) require_unmixed(disk);
   if (kinship == Kinship::foreign && lineage_of(disk).front() != lineage.front()) {
     throw vehicle::InputError(
         fmt::format("{} is a disk of another run; move it away, and its computer is refilled from the others",
@@ -276,7 +303,7 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
     if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
     if (kinship == Kinship::unmarked && by_record && !eras) eras = eras_in_record(run);
     if (kinship == Kinship::foreign && lineage_of(disk) == kMixed) {
-      fmt::print(stderr, "kestrel: this disk counts as blank: {} {}\n", disk.string(), kIsMixed);
+      fmt::print(stderr, "kestrel: this disk counts as blank: {}\n", why_mixed(disk));
     } else if (kinship == Kinship::foreign ||
                (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());

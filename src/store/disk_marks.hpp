@@ -28,6 +28,8 @@ void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage
 bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage);
 // One that was put beside a mark from outside, since it has no label at all.
 bool has_stray_segment(const std::filesystem::path& disk);
+// They list no blocks, as up to 0.6.0, and so would vouch for any files.
+bool has_bare_labels(const std::filesystem::path& disk);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
 // Also empty if its mark or a label is missing or damaged. What is left can disown a disk, and no more.
@@ -35,6 +37,8 @@ record::Lineage proven_lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
 // Throws disk::VersionError.
 std::optional<record::Position> highest_on(const std::filesystem::path& disk);
+// Throws vehicle::InputError if it has segments of two logs.
+void require_unmixed(const std::filesystem::path& disk);
 struct Kin {
   Kinship kinship;
   std::optional<record::Position> highest;

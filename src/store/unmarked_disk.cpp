@@ -201,10 +201,12 @@ void UnmarkedDisk::refuse(record::Position position, std::string_view what) cons
 
 void UnmarkedDisks::on_delivery(const record::Delivery& delivery) {
   eras.on_delivery(delivery);
-  for (UnmarkedDisk& disk : disks_) {
+  const auto compare = [&](UnmarkedDisk& disk) {
     for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries)
       disk.compare(position++, entry);
-  }
+  };
+  std::ranges::for_each(disks_, compare);
+  std::ranges::for_each(marked_, compare);
 }
 
 void UnmarkedDisks::finish() {

@@ -113,6 +113,10 @@ class UnmarkedDisks final : public record::Observer {
   void add(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle) {
     disks_.emplace_back(disk, vehicle);
   }
+  // One whose marks vouch for where its entries lie, but not for what they are.
+  void add_for_entries(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle) {
+    marked_.emplace_back(disk, vehicle);
+  }
   void on_part(const record::Part& part) override { eras.on_part(part); }
   void on_checkpoint(const record::Checkpoint& checkpoint) override { eras.on_checkpoint(checkpoint); }
   void on_event(const record::Event& event) override { eras.on_event(event); }
@@ -120,12 +124,13 @@ class UnmarkedDisks final : public record::Observer {
   void on_fault(const record::Fault& fault) override { eras.on_fault(fault); }
   void on_delivery(const record::Delivery& delivery) override;
   void finish();
-  [[nodiscard]] bool empty() const { return disks_.empty(); }
+  [[nodiscard]] bool empty() const { return disks_.empty() && marked_.empty(); }
 
   KnownEras eras;
 
  private:
   std::vector<UnmarkedDisk> disks_;
+  std::vector<UnmarkedDisk> marked_;
 };
 
 }  // namespace kestrel::store

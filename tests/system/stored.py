@@ -45,8 +45,16 @@ def seal_block(segment, offset):
     struct.pack_into("<Q", segment, offset + 8, xxh3(covered, len(covered), offset))
 
 
+def unlist_block(file, offset):
+    """Takes that block out of the list in a segment's label."""
+    label = file.with_suffix(".lineage")
+    mark, newline, items = label.read_bytes().partition(b"\n")
+    kept = [struct.pack("<3I", *item) for item in struct.iter_unpack("<3I", items) if item[0] != offset]
+    label.write_bytes(b"".join([mark, newline, *kept]))
+
+
 def forge_entry(file):
-    """Flips a bit of an early message, and mends the checksum. Gives that message's position."""
+    """Flips a bit of an early message, as if its computer had written it so. Gives that message's position."""
     segment, offset = bytearray(file.read_bytes()), 0
     while True:
         size, kind, position, tag = struct.unpack_from("<4xI10xH12xQH", segment, offset)
@@ -56,6 +64,7 @@ def forge_entry(file):
     segment[offset + 43] ^= 1
     seal_block(segment, offset)
     file.write_bytes(segment)
+    unlist_block(file, offset)
     return position
 
 

@@ -163,12 +163,13 @@ def test_a_spare_disk_comes_back_with_its_computer(kestrel, binary, six, tmp_pat
 
 
 def test_local_disks_that_were_copied_before_the_record_are_refused(kestrel, six, tmp_path):
-    """A shorter run with the same seed gives the disks of the longer one's middle."""
+    """A shorter run with the same seed shows how long the disks were in the longer one's middle."""
     run, shorter = tmp_path / "run", tmp_path / "shorter"
     kestrel("run", six, "--duration", 0.3, "--out", run)
     kestrel("run", six, *QUICK, "--out", shorter)
     for segment in shorter.glob("disks/*/*.klog"):
-        shutil.copy(segment, run / segment.relative_to(shorter))
+        own = run / segment.relative_to(shorter)
+        own.write_bytes(own.read_bytes()[: segment.stat().st_size])
     before = files_in(run)
     assert "last part accepted" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
     assert files_in(run) == before

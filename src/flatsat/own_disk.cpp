@@ -1,0 +1,163 @@
+#include "flatsat/own_disk.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <charconv>
+#include <map>
+#include <random>
+
+#include "disk/disk_log.hpp"
+#include "protocol/core/codec/hash.hpp"
+#include "store/disk_marks.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::flatsat {
+namespace {
+
+// A computer that starts alone runs its program after this, since that may have a safe mode to enter.
+constexpr Nanos kLongestAskingAround = std::chrono::milliseconds(300);
+// The others cannot be stopped and started on new disks in less.
+constexpr Nanos kLongSilence = std::chrono::milliseconds(200);
+// The mark goes with a folder that is deleted, and a full disk may not have taken it.
+constexpr Nanos kLookAtMarkEvery = std::chrono::milliseconds(50);
+
+RunName name_from(std::uint64_t bits) { return (bits % (RunName{1} << kRunNameBits) & ~kUnnamedRun) | 2; }
+
+RunName name_by_first_entries(const std::filesystem::path& folder) {
+  disk::DiskLog log(disk::file_medium(folder), {.read_only = true, .trusts_catalogues = true});
+  std::array<protocol::Entry, 64> entries{};
+  if (log.read(0, entries) < entries.size()) return kUnnamedRun;
+  std::uint64_t digest = 0;
+  for (const protocol::Entry& entry : entries)
+    digest = protocol::core::hash_bytes(protocol::core::hash(digest, entry.stream), entry.bytes());
+  return name_from(digest) | kUnnamedRun;
+}
+
+RunName run_on(const std::filesystem::path& folder) {
+  if (store::is_blank(folder)) return kNoRun;
+  store::require_unmixed(folder);
+  const record::Lineage lineage = store::lineage_of(folder);
+  if (lineage.empty()) return name_by_first_entries(folder);
+  const std::string& word = lineage.front();
+  RunName run = kNoRun;
+  std::from_chars(word.data(), word.data() + word.size(), run, 16);
+  if (run == kNoRun || run >> kRunNameBits != 0)
+    throw vehicle::InputError(fmt::format("{} is a disk of a simulated run; move it away", folder.string()));
+  return run;
+}
+
+}  // namespace
+
+OwnDisk::OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::filesystem::path& root)
+    : plan_(plan), folder_(disk::disk_folder(root, self)) {
+  if (plan.seats_in(only(self)) == 0) return;
+  const RunName run = run_on(folder_);
+  // There is no record to hold it against.
+  if ((run & kUnnamedRun) == 0 && store::has_stray_segment(folder_)) {
+    throw vehicle::InputError(fmt::format(
+        "{} has a .klog file without its .lineage file, which may be another run's; move that file away, and "
+        "the computer is refilled from the others",
+        folder_.string()));
+  }
+  std::random_device source;
+  roll_.emplace(plan, self, run, name_from(std::uniform_int_distribution<std::uint64_t>()(source)),
+                socketcan::steady_now());
+  medium_ = std::make_shared<link::PinnedDisk>(folder_);
+}
+
+void OwnDisk::ask_around(socketcan::Socket& socket) {
+  if (!roll_ || roll_->run() == kNoRun) return;
+  const Nanos until = socketcan::steady_now() + kLongestAskingAround;
+  while (!call_roll(socket) && socketcan::steady_now() < until) {
+    pollfd file{socket.fd(), POLLIN, 0};
+    ::poll(&file, 1, 10);
+    const std::optional<can::Event> event = socket.read();
+    if (event && event->kind == can::EventKind::received && RunRoll::is_call(plan_, event->frame))
+      roll_->hear(event->frame, event->at);
+  }
+}
+
+bool OwnDisk::passes(const can::Event& event, socketcan::Socket& socket) {
+  using enum can::EventKind;
+  const bool is_call = event.kind <= sent && RunRoll::is_call(plan_, event.frame);
+  if (!roll_) return !is_call;
+  if (event.kind == received) {
+    const Nanos now = socketcan::steady_now();  // a frame that waited out a pause must count too
+    if (now - std::exchange(heard_at_, now) > kLongSilence) roll_->ask_again();
+    if (is_call) roll_->hear(event.frame, now);
+    if (is_call) serve(socket);
+  }
+  return !is_call && (roll_->lets_stack_on() || (event.kind > sent && event.kind != send_failed));
+}
+
+bool OwnDisk::serve(socketcan::Socket& socket) {
+  if (!roll_) return true;
+  const bool on = call_roll(socket);
+  if (on && roll_->has_settled() && socketcan::steady_now() >= marked_at_ + kLookAtMarkEvery) mark();
+  return on;
+}
+
+bool OwnDisk::call_roll(socketcan::Socket& socket) {
+  RunRoll& roll = roll_.value();
+  const Nanos now = socketcan::steady_now();
+  if (const std::optional<can::Frame> call = roll.poll(now); call && socket.write(*call))
+    roll.on_written(now);
+  if (roll.is_refused()) {
+    throw vehicle::InputError(fmt::format(
+        "{} is a disk of another run than the other computers have; give this run's --dir, or an empty one",
+        folder_.string()));
+  }
+  if (!roll.is_disputed()) undisputed_at_ = now;
+  if (now > undisputed_at_ + kLongestAskingAround && !std::exchange(told_of_dispute_, true)) {
+    const std::string news = fmt::format(
+        "kestrel: {} and another computer's disk are of two runs; waiting for a majority that has one\n",
+        folder_.string());
+    std::fputs(news.c_str(), stderr);
+  }
+  return roll.lets_stack_on();
+}
+
+void OwnDisk::mark() try {
+  const bool first = std::exchange(marked_at_, socketcan::steady_now()) == kLongAgo;
+  if (!first && exists(folder_ / disk::kMarkFile)) return;
+  static_cast<void>(medium_->segments());  // it throws if another disk has been put there
+  store::mark_disk(folder_, {fmt::format("{:09x}", roll_.value().run())}, true);
+  medium_->unpin();
+  static_cast<void>(medium_->segments());
+} catch (const std::runtime_error&) {
+  return;  // the log meets the same error
+}
+
+std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& root) {
+  std::map<std::filesystem::path, RunName> runs;
+  for (const std::filesystem::path& folder : store::disks_in_use(root)) {
+    try {
+      runs.emplace(folder, run_on(folder));
+    } catch (const vehicle::InputError& error) {
+      fmt::print(stderr, "kestrel: this disk counts as blank: {}\n", error.what());
+    }
+  }
+  const auto disks_of = [&](RunName run) {
+    return std::ranges::count_if(runs, [run](const auto& one) { return may_be_one_run(one.second, run); });
+  };
+  std::vector<std::shared_ptr<disk::Medium>> media;
+  for (const auto& [folder, run] : runs) {
+    std::ptrdiff_t rivals = 0;
+    for (const auto& [other_folder, other] : runs) {
+      if (run != kNoRun && other != kNoRun && !may_be_one_run(run, other))
+        rivals = std::max(rivals, disks_of(other));
+    }
+    if (rivals == 0 || 2 * disks_of(run) > std::ssize(runs) - disks_of(kNoRun)) {
+      media.push_back(disk::file_medium(folder));
+    } else if (rivals > disks_of(run)) {
+      fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", folder.string());
+    } else {
+      throw vehicle::InputError(
+          fmt::format("{} has disks of several runs; gather only one's", root.string()));
+    }
+  }
+  return media;
+}
+
+}  // namespace kestrel::flatsat

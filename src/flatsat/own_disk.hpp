@@ -1,0 +1,43 @@
+// Keeps another run's disk out of a flatsat. The disk's mark names its run, and a RunRoll compares that.
+#pragma once
+
+#include "flatsat/run_roll.hpp"
+#include "link/pinned_disk.hpp"
+#include "socketcan/socket.hpp"
+
+namespace kestrel::flatsat {
+
+// Its calls throw vehicle::InputError once the disk is known to be another run's, or to have segments of one.
+class OwnDisk {
+ public:
+  // A node that is no computer has none, and only keeps the roll's frames from its stack.
+  OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::filesystem::path& root);
+
+  // Null unless it is a computer's.
+  [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
+  // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.
+  void ask_around(socketcan::Socket& socket);
+
+  // Whether the stack is to see that.
+  [[nodiscard]] bool passes(const can::Event& event, socketcan::Socket& socket);
+  // Whether the stack may send. It is to be called every few milliseconds.
+  bool serve(socketcan::Socket& socket);
+
+ private:
+  bool call_roll(socketcan::Socket& socket);
+  void mark();
+
+  const protocol::core::Plan& plan_;
+  std::filesystem::path folder_;
+  std::shared_ptr<link::PinnedDisk> medium_;
+  std::optional<RunRoll> roll_;
+  Nanos heard_at_ = kNever;  // any other node
+  Nanos marked_at_ = kLongAgo;
+  Nanos undisputed_at_ = kNever;
+  bool told_of_dispute_ = false;
+};
+
+// Those in a flatsat's folder. Any of another run than most are left out, and named on standard error.
+std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& root);
+
+}  // namespace kestrel::flatsat

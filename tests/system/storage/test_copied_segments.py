@@ -1,0 +1,74 @@
+"""Segments that are restored from the wrong backup, over those of the same names."""
+
+import shutil
+
+import pytest
+from running import Running, eventually
+from runs import json_lines
+from stored import files_in, forge_entry
+
+SEGMENT = "disks/node-00/00000000.klog"
+QUICK = ["--in-process", "--duration", 0.4]
+OTHERS = {
+    "another seed": ["--seed", 7],
+    "the same until a fault": ["--inject", '{kind="crash", node="imu", at_ms=300}'],
+}
+
+
+@pytest.mark.parametrize("other", OTHERS)
+def test_a_resume_refuses_and_names_another_runs_segment(kestrel, six, tmp_path, other):
+    run = tmp_path / "run"
+    kestrel("run", six, *QUICK, "--out", run)
+    kestrel("run", six, *QUICK, *OTHERS[other], "--out", tmp_path / "other")
+    log = kestrel("log", run).stdout
+    shutil.copy(tmp_path / "other" / SEGMENT, run / SEGMENT)
+    before = files_in(run)
+    assert SEGMENT in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
+    assert files_in(run) == before
+    printed = kestrel("log", run)
+    assert printed.stdout == log and SEGMENT in printed.stderr
+    (run / SEGMENT).unlink()
+    kestrel("run", six, *QUICK, "--resume", "--out", run)
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_labels_that_list_no_blocks_have_the_disk_held_against_the_record(kestrel, six, tmp_path, copied):
+    run = tmp_path / "run"
+    kestrel("run", six, *QUICK, "--out", run)
+    for label in run.glob("disks/*/0*.lineage"):  # as 0.6.0 wrote them
+        label.write_bytes(label.read_bytes().splitlines(keepends=True)[0])
+    if copied:
+        forge_entry(run / SEGMENT)
+    kestrel("run", six, *QUICK, "--resume", "--out", run, status=2 if copied else 0)
+
+
+def test_damage_to_a_labels_list_disowns_nothing(kestrel, six, tmp_path):
+    kestrel("run", six, *QUICK, "--out", tmp_path)
+    label = (tmp_path / SEGMENT).with_suffix(".lineage")
+    text = bytearray(label.read_bytes())
+    for at in range(text.index(b"\n") + 1, len(text), 17):
+        text[at] ^= 0x40
+    label.write_bytes(text)
+    for _ in range(2):
+        kestrel("run", six, *QUICK, "--resume", "--out", tmp_path)
+
+
+def test_a_running_computer_serves_nothing_of_a_segment_copied_over_its_own(kestrel, binary, six, tmp_path):
+    folder = tmp_path / "run"
+    kestrel("run", six, "--in-process", "--duration", 30, "--seed", 7, "--out", tmp_path / "other")
+    with Running(
+        binary, ["run", six, "--realtime", "--duration", 3600, "--out", folder], folder, tmp_path / "log"
+    ) as run:
+        run.run_on(0.3)
+        kestrel("step", folder, 0.01)
+        shutil.copy(tmp_path / "other" / SEGMENT, folder / SEGMENT)
+        kestrel("continue", folder)
+        kestrel("inject", folder, "crash", "node=fc-b", "restart_after_ms=20", "disk=empty")
+        eventually(lambda: f"{SEGMENT} is a segment of another run" in run.output(), "its refusal")
+        run.run_on(1)
+        run.process.terminate()
+        run.process.wait()
+    shutil.rmtree(folder / "disks/node-00")
+    logged = {line["pos"]: line.get("data") for line in json_lines(kestrel("log", folder).stdout)}
+    delivered = json_lines(kestrel("history", folder, "--node", "imu", "--event", "deliver").stdout)
+    assert all(logged[line["pos"]] == line["data"] for line in delivered[:500])
