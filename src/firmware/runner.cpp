@@ -52,7 +52,8 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
       if (stack_->next_timer() <= now_) stack_->on_timer(now_);
       if (timer_due() > now_) break;
       follow_up();
-      if (!over_ && timer_due() <= now_) fire_timer();  // a callback may have moved it
+      if (!over_ && timer_due() <= now_)  // a callback may have moved it
+        wake_at_ < application_clock_.due() ? fire_wake() : fire_timer();
       return true;
     case Input::Kind::event:
       sleeper.on_event(now_, input.event);
@@ -79,6 +80,8 @@ void Runner::wind_down() {
   off_by_ = now_ + kLongestWindDown;
   if (boot_.store != nullptr && !vehicle_.classes.empty())
     needed_until_ = std::min(now_ + vehicle_.classes.back().deadline + kTimeToAccept, *off_by_);
+  application_.on_last_call();
+  follow_up();
   stack_->wind_down(now_);
 }
 

@@ -28,7 +28,9 @@ class Runner : public node::ApplicationHost {
   // Each returns whether the application has had a turn that the stack must answer.
   bool take(const Input& input, Sleeper& sleeper);
   bool follow_up();
-  [[nodiscard]] Nanos timer_due() const { return std::max(application_clock_.due(), now_); }
+  [[nodiscard]] Nanos timer_due() const {
+    return std::max(std::min(application_clock_.due(), wake_at_), now_);
+  }
   void wind_down();
   [[nodiscard]] bool may_switch_off() const { return now_ >= needed_until_ && stack_->status().settled; }
   void switch_off();

@@ -187,7 +187,7 @@ struct SegmentLine {
   enum class Kind : std::uint8_t {
     frame,  // at the end of its last bit, if any station took it for valid
     error,  // an attempt that some station saw fail, at the end of its error frame
-    end,    // the submits have ended, and with them the devices' traffic and the gateways' timers
+    end,    // the devices have stopped, and the gateways owe nothing more
     fault,
   };
   Nanos at{};

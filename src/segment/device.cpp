@@ -55,13 +55,13 @@ void Device::begin(Nanos now) {
 
 Nanos Device::next_release() const {
   Nanos next = kNever;
-  if (!begun_ || external_) return next;
+  if (!begun_ || stopped_ || external_) return next;
   for (const Source& source : sources_) next = std::min(next, source.schedule.next());
   return next;
 }
 
 void Device::release(Nanos now) {
-  if (!begun_ || external_) return;
+  if (!begun_ || stopped_ || external_) return;
   for (Source& source : sources_) {
     for (; source.schedule.next() <= now; source.schedule.advance()) {
       if (!running()) continue;
@@ -104,13 +104,14 @@ can::Frame Device::make_frame(Source& source) {
 }
 
 void Device::take_from_outside(const Outgoing& outgoing) {
+  if (stopped_) return;
   if (!std::exchange(external_, true)) waiting_.clear();
   if (running()) waiting_.push_back(outgoing);
 }
 
 std::optional<Outgoing> Device::next(Nanos now) {
   if (babbles_ == 0) return waiting_.empty() ? std::nullopt : std::optional(waiting_.front());
-  if (!babbled_) {
+  if (!babbled_ && !stopped_) {
     const bool own = babbles_own_frames_ && !sources_.empty();
     babbled_ = {own ? make_frame(sources_.front()) : can::Frame{.id = 0, .dlc = 8}, now};
   }

@@ -33,7 +33,8 @@ class Device {
 
   // It sends each of its streams once a period, from `now` on and until stop().
   void begin(Nanos now);
-  void stop() { begun_ = false; }
+  // It makes and takes no more frames, but sends those that it has.
+  void stop() { stopped_ = true; }
   [[nodiscard]] Nanos next_release() const;
   // A frame that has not yet been sent gives way to the next of its stream.
   void release(Nanos now);
@@ -81,6 +82,7 @@ class Device {
   bool babbles_own_frames_ = false;
   bool alive_ = true;
   bool begun_ = false;
+  bool stopped_ = false;
   bool external_ = true;
 };
 

@@ -49,6 +49,16 @@ void PlainBus::begin(Nanos zero) {
 
 void PlainBus::stop() {
   for (Seat& seat : seats_) seat.device.stop();
+  moved_at_ = wire_.now();
+}
+
+bool PlainBus::drains(Nanos now) const {
+  return now < moved_at_ + segment_.least_timeout() && std::ranges::any_of(seats_, [](const Seat& seat) {
+           return seat.loaded || seat.device.waiting() != 0;
+         });
+}
+
+void PlainBus::end() {
   surroundings_.on_line({.at = wire_.now(), .segment = id_, .kind = record::SegmentLine::Kind::end},
                         kSimulated);
 }
@@ -130,6 +140,7 @@ void PlainBus::take_frame(const wire::Report& report) {
                            .senders = report.senders & segment_.all_stations(),
                            .receivers = report.receivers & segment_.all_stations(),
                            .segment = id_};
+  moved_at_ = line.at;
   Outsider from = kSimulated;
   for (Seat& seat : seats_) {
     // Receivers may keep a frame that its sender saw fail.

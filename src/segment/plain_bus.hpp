@@ -40,6 +40,10 @@ class PlainBus {
   // The devices send from now on, until stop(). `zero` is the bus time of vehicle time 0.
   void begin(Nanos zero);
   void stop();
+  // After that: whether frames that the devices had queued may still come.
+  [[nodiscard]] bool drains(Nanos now) const;
+  // The gateways pass on no more readings.
+  void end();
   void set_power(NodeId station, bool on);
   [[nodiscard]] wire::Wire& wire() { return wire_; }
   // A change to it is taken up by the next advance().
@@ -73,6 +77,7 @@ class PlainBus {
   wire::Wire wire_;
   std::deque<Seat> seats_;  // the devices, and then the guest
   Nanos zero_{};
+  Nanos moved_at_{};    // the last frame, or the stop
   Nanos next_round_{};  // when some device may next have another frame to send
 };
 

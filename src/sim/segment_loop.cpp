@@ -43,6 +43,15 @@ void SegmentLoop::stop() {
   for (std::size_t id = 0; id < buses_.size(); ++id) bus(static_cast<SegmentId>(id)).stop();
 }
 
+bool SegmentLoop::drain() const {
+  return std::ranges::any_of(buses_, [&](const segment::PlainBus& one) { return one.drains(engine_.now()); });
+}
+
+void SegmentLoop::end() {
+  if (std::exchange(ended_, true)) return;
+  for (std::size_t id = 0; id < buses_.size(); ++id) bus(static_cast<SegmentId>(id)).end();
+}
+
 segment::PlainBus& SegmentLoop::bus(SegmentId id) {
   buses_[id].advance(engine_.now());
   wake_at(id, engine_.now());

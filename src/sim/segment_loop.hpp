@@ -21,6 +21,10 @@ class SegmentLoop final : segment::Surroundings {
   void begin(PlantLoop* plant);
   // The submits have ended.
   void stop();
+  // After that: whether frames that the devices had queued may still come.
+  [[nodiscard]] bool drain() const;
+  // The gateways pass on no more readings. Only the first call counts.
+  void end();
   // As it is now. Whatever the caller does to it is followed up within this instant.
   segment::PlainBus& bus(SegmentId id);
   const segment::PlainBus& operator[](SegmentId id) const { return buses_[id]; }
@@ -41,6 +45,7 @@ class SegmentLoop final : segment::Surroundings {
   Witness& witness_;
   SegmentTap tap_;
   PlantLoop* plant_ = nullptr;
+  bool ended_ = false;
   std::deque<segment::PlainBus> buses_;
   std::vector<Nanos> wakes_;  // the earliest of each that is on the engine's agenda
 };

@@ -42,7 +42,7 @@ void Gateways::blame(const Post& post, Promise promise, const char* check, Nanos
 void Gateways::pass_time(Nanos now) {
   const Health& health = context_->situation.health();
   for (Post& post : posts_) {
-    // When the submits end, the simulator stops every application's timer.
+    // Nothing is owed once the run is being switched off.
     if (contains(health.paused | health.babbling, post.node) || cables_[post.segment].ended)
       post.stalled_until = std::max(post.stalled_until, now);
     check_owed_readings(post, now);
@@ -81,15 +81,12 @@ void Gateways::take(const record::Delivery& delivery) {
     for (Post& post : posts_) {
       if (!contains(delivery.nodes, post.node) || delivery.at == post.died_at) continue;
       if (entry.is_view()) take_view(post, delivery.at, entry.members());
-      if (mapping == nullptr || mapping->segment != post.segment) continue;
-      Lane& lane = lane_of(post, *mapping);
-      lane.position = position;
-      if (mapping->command) {
-        take_command(post, *mapping, entry, delivery.at);
-        continue;
+      if (mapping != nullptr && mapping->segment == post.segment) {
+        lane_of(post, *mapping).position = position;
+        mapping->command ? take_command(post, *mapping, entry, delivery.at)
+                         : take_reading(post, *mapping, entry.data);
       }
-      lane.delivered = entry.data;
-      if (post.active_since == kNever) forget_heard_before(post, lane, delivery.at);
+      if (!entry.late && post.active_since != kNever) expect_repeats(post, delivery.at, false);
     }
     ++position;
   }
@@ -104,15 +101,14 @@ void Gateways::take_view(Post& post, Nanos at, NodeSet members) {
       std::ranges::count_if(segment.gateways, [&](NodeId node) { return contains(members, node); }) == 1;
   const bool active = segment.active_in(members) == post.node;
   const bool takes_over = active && post.active_since == kNever;
+  if (!active && post.active_since != kNever) post.relieved_at = at;
+  if (!post.member) post.relieved_at = kLongAgo;
   post.active_since = active ? std::min(post.active_since, at) : kNever;
   if (!takes_over) return;
-  std::map<record::Position, std::pair<StreamId, can::Bytes>> repeats;
-  for (const vehicle::Mapping& mapping : segment.mappings) {
-    Lane& lane = lane_of(post, mapping);
-    if (mapping.command && lane.previous) repeats[lane.position] = {mapping.stream, *lane.previous};
+  for (Lane& lane : post.lanes) {
     if (!lane.fresh.empty() && lane.fresh.back().data == lane.delivered) forget_heard_before(post, lane, at);
   }
-  for (const auto& [position, command] : repeats) expect(post, command.first, command.second, at);
+  expect_repeats(post, at, true);
 }
 
 void Gateways::on_fault(const record::Fault& fault) {

@@ -1,4 +1,6 @@
 // Holds each gateway to what docs/devices.md says, by its own history and what its segment really carried.
+// It also judges the pair from outside: by what each device sent and what the group delivered, and the
+// reverse.
 #pragma once
 
 #include <deque>
@@ -22,7 +24,7 @@ class Gateways {
   void on_fault(const record::Fault& fault);
   void on_segment(const record::SegmentLine& line);
 
-  KESTREL_SAVED_EXCEPT((context_), posts_, cables_, under_way_, timed_until_);
+  KESTREL_SAVED_EXCEPT((context_), posts_, cables_, under_way_, delivered_through_, timed_until_);
 
  private:
   // Within this, the order of a frame and a gateway's own line is not known.
@@ -34,8 +36,10 @@ class Gateways {
     Nanos at{};
     Nanos overtaken_at = kNever;
     std::uint64_t n = 0;  // once it is submitted
+    Nanos submitted_at = kNever;
+    Nanos turn = kNever;  // when it can be submitted, by the device's own pace
 
-    KESTREL_SAVED(data, queued, at, overtaken_at, n);
+    KESTREL_SAVED(data, queued, at, overtaken_at, n, submitted_at, turn);
   };
   // One of the segment's streams, at one gateway.
   struct Lane {
@@ -47,10 +51,12 @@ class Gateways {
     Nanos owed_since = kNever;      // a reading must go to the group once this gateway is active
     record::Position position = 0;  // of the command
     bool unsure = false;            // `previous` came during a stall
-    bool may_repeat = false;        // it has heard the other gateway write during a stall
+    bool may_repeat = false;        // it has heard the other gateway write
+    Nanos overwritten_at = kNever;  // since then the device has had another command than `previous`
+    Nanos next_turn = kNever;       // unknown after a fault, or once the device has been too fast
 
     KESTREL_SAVED(fresh, previous, submitted, delivered, submitted_at, owed_since, position, unsure,
-                  may_repeat);
+                  may_repeat, overwritten_at, next_turn);
   };
   struct Command {
     can::Frame frame;
@@ -58,8 +64,16 @@ class Gateways {
     Nanos off_at{};         // no attempt may begin after this
     bool optional = false;  // it may be lost even before
     StreamId stream = 0;
+    record::Position position = 0;
 
-    KESTREL_SAVED(frame, given, off_at, optional, stream);
+    KESTREL_SAVED(frame, given, off_at, optional, stream, position);
+  };
+  // The newest command of one identifier that a segment has carried.
+  struct Written {
+    record::Position position = 0;
+    Nanos at{};
+
+    KESTREL_SAVED(position, at);
   };
   // One life of one gateway on one segment.
   struct Post {
@@ -75,18 +89,20 @@ class Gateways {
     Nanos died_at = kLongAgo;  // its last lines of that instant follow the crash line
     bool member = false;
     bool leaving = false;
-    bool alone = false;  // the other gateway is not in its view
+    bool alone = false;            // the other gateway is not in its view
+    Nanos relieved_at = kLongAgo;  // by the first gateway's return
 
     KESTREL_SAVED(segment, station, node, lanes, commands, written, neglected, active_since, stalled_until,
-                  died_at, member, leaving, alone);
+                  died_at, member, leaving, alone, relieved_at);
   };
   struct Cable {
     Nanos idle_since{};
     Nanos troubled_until{};  // by faults that have a length
     int troubles = 0;        // the others
     bool ended = false;
+    std::map<std::uint32_t, Written> newest{};  // by arbitration key
 
-    KESTREL_SAVED(idle_since, troubled_until, troubles, ended);
+    KESTREL_SAVED(idle_since, troubled_until, troubles, ended, newest);
   };
 
   void take(const record::Event& event);
@@ -110,12 +126,18 @@ class Gateways {
   // After a stall, a gateway reads the segment's queue last, so it keeps those.
   static void forget_heard_before(const Post& post, Lane& lane, Nanos at);
   void check_submit(Post& post, const vehicle::Mapping& mapping, const record::Event& submit);
+  void check_against_device(Post& post, const vehicle::Mapping& mapping, const Heard& heard, Nanos at);
+  void take_reading(Post& post, const vehicle::Mapping& mapping, const can::Bytes& data);
   void check_owed_readings(Post& post, Nanos now);
   void time_reading(const record::HistoryEntry& entry, Nanos at);
 
   // In gateways_commands.cpp.
   void take_command(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry, Nanos at);
   void expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at);
+  // All its set points, or only those that have been overwritten.
+  void expect_repeats(Post& post, Nanos at, bool all);
+  void check_not_stale(const Post& post, const record::SegmentLine& line, record::Position position,
+                       Nanos given);
   void hear_command(Post& post, const record::SegmentLine& line);
   bool takes_up_repeat(Post& post, const record::SegmentLine& line);
   void check_attempt(Post& post, const record::SegmentLine& line, Nanos start);
@@ -125,6 +147,7 @@ class Gateways {
   std::vector<Post> posts_;
   std::vector<Cable> cables_;                        // by segment
   std::map<StreamId, std::deque<Heard>> under_way_;  // submitted and not yet delivered
+  std::map<StreamId, Heard> delivered_through_;      // the newest frame that has been delivered
   record::Position timed_until_ = 0;
 };
 

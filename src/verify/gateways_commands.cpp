@@ -15,14 +15,31 @@ void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const r
                             Nanos at) {
   const auto& streams = context_->vehicle.streams;
   for (const vehicle::Mapping& other : segment_of(post).mappings) {
-    if (streams[other.stream].can_id == streams[entry.stream].can_id) lane_of(post, other).previous.reset();
+    if (streams[other.stream].can_id == streams[entry.stream].can_id) {
+      lane_of(post, other).previous.reset();
+      lane_of(post, other).overwritten_at = kNever;
+    }
+  }
+  for (Command& command : post.commands) {
+    if (post.active_since != kNever || !streams[entry.stream].has_id_of(command.frame)) continue;
+    entry.late ? void(command.optional = true) : void(command.off_at = std::min(command.off_at, at));
   }
   if (entry.late) return;
   if (mapping.repeat) lane_of(post, mapping).previous = entry.data;
-  if (post.active_since != kNever) return expect(post, entry.stream, entry.data, at);
-  for (Command& command : post.commands) {
-    if (streams[entry.stream].has_id_of(command.frame)) command.off_at = std::min(command.off_at, at);
+  if (post.active_since != kNever) expect(post, entry.stream, entry.data, at);
+}
+
+void Gateways::expect_repeats(Post& post, Nanos at, bool all) {
+  std::map<record::Position, std::pair<StreamId, can::Bytes>> repeats;
+  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
+    Lane& lane = lane_of(post, mapping);
+    // Within one instant it is not known which came first, and it may then repeat at any time.
+    const bool overwritten = std::exchange(lane.overwritten_at, kNever) + kSameInstant <= at;
+    if (!mapping.command || !lane.previous || !(all || overwritten)) continue;
+    repeats[lane.position] = {mapping.stream, *lane.previous};
+    lane.may_repeat &= !overwritten;
   }
+  for (const auto& [position, command] : repeats) expect(post, command.first, command.second, at);
 }
 
 void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at) {
@@ -32,7 +49,8 @@ void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos
   while (!commands.empty() &&
          std::max(commands.front().off_at, post.stalled_until) + slack(timeout) + longest_frame < at)
     commands.pop_front();
-  commands.push_back({context_->vehicle.streams[stream].frame_with(data), at, at + timeout, false, stream});
+  commands.push_back({context_->vehicle.streams[stream].frame_with(data), at, at + timeout, false, stream,
+                      lane_of(post, *segment_of(post).mapping_of(stream)).position});
   // A full queue drops its oldest. After a stall it may also count one that has been sent.
   if (commands.size() >= vehicle::kMaxWaitingCommands)
     commands[commands.size() - vehicle::kMaxWaitingCommands].optional = true;
@@ -41,27 +59,44 @@ void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos
 void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-    const std::optional<can::Bytes>& newest = lane_of(post, mapping).previous;
-    if (!mapping.repeat || !stream.is_carried_by(line.frame)) continue;
+    Lane& lane = lane_of(post, mapping);
+    if (!mapping.command || !stream.has_id_of(line.frame)) continue;
+    for (Command& command : post.commands) command.optional |= post.leaving;
+    if (!mapping.repeat) continue;
     // It reads this only when its stall is over.
-    if (line.at <= post.stalled_until) lane_of(post, mapping).may_repeat = true;
-    if (line.at <= post.stalled_until || post.active_since == kNever || !post.alone || !newest ||
-        *newest == line.frame.data)
-      continue;
+    const bool stalled = line.at <= post.stalled_until;
+    const bool differs = post.active_since != kNever && lane.previous && *lane.previous != line.frame.data;
     const bool may_follow =
         std::ranges::any_of(post.commands, [&](const Command& one) { return stream.has_id_of(one.frame); });
-    expect(post, mapping.stream, *newest, line.at);
-    post.commands.back().optional = may_follow;
+    lane.may_repeat |= stalled || differs;
+    lane.overwritten_at = differs && !stalled && !may_follow ? line.at : kNever;
   }
 }
 
 bool Gateways::takes_up_repeat(Post& post, const record::SegmentLine& line) {
-  return std::ranges::any_of(segment_of(post).mappings, [&](const vehicle::Mapping& mapping) {
+  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     Lane& lane = lane_of(post, mapping);
-    return context_->vehicle.streams[mapping.stream].has_id_of(line.frame) &&
-           lane.previous == line.frame.data &&
-           std::exchange(lane.may_repeat, lane.may_repeat && line.kind == record::SegmentLine::Kind::error);
-  });
+    if (!lane.may_repeat || !context_->vehicle.streams[mapping.stream].has_id_of(line.frame) ||
+        lane.previous != line.frame.data)
+      continue;
+    if (line.kind == record::SegmentLine::Kind::error) return true;
+    lane.may_repeat = false;
+    if (const Nanos since = std::exchange(lane.overwritten_at, kNever); since != kNever)
+      check_not_stale(post, line, lane.position, since);
+    return true;
+  }
+  return false;
+}
+
+// Whatever its own views say. Only a command that was already waiting may follow a newer one.
+void Gateways::check_not_stale(const Post& post, const record::SegmentLine& line, record::Position position,
+                               Nanos given) {
+  Written& newest = cables_[post.segment].newest[line.frame.arbitration_key()];
+  if (position > newest.position) newest = {position, line.at};
+  if (position == newest.position || given < newest.at) return;
+  blame(
+      post, Promise::order, "command-stale", line.at,
+      fmt::format("wrote {} after the segment had carried a newer command", wire::format_frame(line.frame)));
 }
 
 void Gateways::check_attempt(Post& post, const record::SegmentLine& line, Nanos start) {
@@ -99,10 +134,13 @@ void Gateways::check_attempt(Post& post, const record::SegmentLine& line, Nanos 
   const auto twin = std::find_if(own, commands.end(),
                                  [&](const Command& one) { return one.frame == line.frame && is_owed(one); });
   if (twin != commands.end()) twin->optional = true;
+  const auto newest_like = std::find_if(commands.rbegin(), commands.rend(),
+                                        [&](const Command& one) { return one.frame == line.frame; });
   const auto skipped = std::find_if(commands.begin(), own, is_owed);
   if (skipped != own)
     fail(Promise::order, "command-skipped",
          " without the earlier command " + wire::format_frame(skipped->frame));
+  if (&*newest_like == &*own) check_not_stale(post, line, own->position, own->given);
   Crossings& figures = figures_of(own->stream);
   ++figures.crossed;
   figures.slowest = std::max(figures.slowest, line.at - own->given);

@@ -26,7 +26,23 @@ void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::S
   }
   if (std::ssize(lane.fresh) > 2 * std::ptrdiff_t{context_->vehicle.hardware.rx_queue} + 2)
     lane.fresh.pop_back();
-  lane.fresh.push_back({line.frame.data, line.since, line.at});
+  const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
+  const Nanos gap = stream.min_gap.value_or(stream.period);
+  const bool keeps_pace = lane.next_turn - gap + kSameInstant < line.at;
+  const Nanos turn = keeps_pace ? std::max(line.at, lane.next_turn) : kNever;
+  lane.next_turn = std::min(turn + gap, kNever);
+  lane.fresh.push_back({.data = line.frame.data, .queued = line.since, .at = line.at, .turn = turn});
+}
+
+// What a standby heard after that reading's submit has yet to cross.
+void Gateways::take_reading(Post& post, const vehicle::Mapping& mapping, const can::Bytes& data) {
+  Lane& lane = lane_of(post, mapping);
+  lane.delivered = data;
+  if (post.active_since != kNever || lane.fresh.empty()) return;
+  const Heard& newest = lane.fresh.back();
+  const Heard& crossed = delivered_through_[mapping.stream];
+  if (newest.data == data || crossed.data != data || newest.at <= crossed.submitted_at + kSameInstant)
+    lane.owed_since = kNever;
 }
 
 void Gateways::forget_heard_before(const Post& post, Lane& lane, Nanos at) {
@@ -43,23 +59,31 @@ void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const r
           fmt::format("submitted a reading of {} {}", stream.name, why));
   };
   const Nanos gap = stream.min_gap.value_or(stream.period);
-  if (post.active_since == kNever) fail("reading-from-standby", "while it was not active");
-  // The gap is in vehicle time, which may leap while the gateway or the group recovers from a fault.
-  const Situation& situation = context_->situation;
-  const Nanos calm_from =
-      std::max(lane.submitted_at - context_->vehicle.hardware.deadline_recovery(), Nanos{1});
-  if (submit.at < lane.submitted_at + gap - slack(gap) && situation.timely(lane.submitted_at, submit.at) &&
-      contains(situation.timeline().throughout(calm_from, submit.at).members(), post.node))
-    fail("reading-too-soon", "within min_gap_ms of the last");
   const auto heard = std::ranges::find_if(lane.fresh, [&](const Heard& one) {
     return one.data == submit.data && submit.at < one.overtaken_at + kSameInstant;
   });
+  if (post.active_since == kNever && (heard == lane.fresh.end() || heard->at > post.relieved_at))
+    fail("reading-from-standby", "while it was not active");
+  // Up to 0.6.0 the gap was in vehicle time, which may leap while the gateway or the group recovers.
+  const Situation& situation = context_->situation;
+  const Nanos calm_from =
+      std::max(lane.submitted_at - context_->vehicle.hardware.deadline_recovery(), Nanos{1});
+  if (!cables_[post.segment].ended && submit.at < lane.submitted_at + gap - slack(gap) &&
+      situation.timely(lane.submitted_at, submit.at) &&
+      contains(situation.timeline().throughout(calm_from, submit.at).members(), post.node))
+    fail("reading-too-soon", "within min_gap_ms of the last");
   if (heard != lane.fresh.end()) {
     std::deque<Heard>& under_way = under_way_[submit.stream];
     if (under_way.size() == kMostUnderWay) under_way.pop_front();
     if (submit.n == 0) under_way.clear();  // of an earlier life
-    under_way.push_back({.data = heard->data, .queued = heard->queued, .n = submit.n});
+    under_way.push_back({.data = heard->data,
+                         .queued = heard->queued,
+                         .at = heard->at,
+                         .n = submit.n,
+                         .submitted_at = submit.at});
+    check_against_device(post, mapping, *heard, submit.at);
     lane.fresh.erase(lane.fresh.begin(), heard + 1);
+    if (lane.next_turn == kNever && lane.fresh.empty()) lane.next_turn = submit.at + gap;
   } else if (submit.data == lane.submitted || submit.data == lane.delivered) {
     fail("reading-repeated", "that had been passed on already");
   } else {
@@ -68,6 +92,34 @@ void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const r
   lane.submitted = submit.data;
   lane.submitted_at = submit.at;
   lane.owed_since = kNever;
+}
+
+// These two know nothing of how a gateway keeps its gaps, or of what a standby remembers.
+void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping, const Heard& heard,
+                                    Nanos at) {
+  const std::string& name = context_->vehicle.streams[mapping.stream].name;
+  Lane& lane = lane_of(post, mapping);
+  const Heard& oldest = lane.fresh.front();
+  if (oldest.at <= std::max(post.stalled_until, post.active_since) + slack({})) {
+    lane.next_turn = kNever;
+  } else if (&oldest != &heard && oldest.turn + kSameInstant < oldest.overtaken_at &&
+             oldest.data != lane.submitted) {
+    blame(post, Promise::no_silent_failure, "reading-lost", oldest.at,
+          fmt::format("dropped a reading of {}, though the device kept its pace", name));
+  }
+
+  const auto crossed = delivered_through_.find(mapping.stream);
+  // A real gateway dates a frame by when it read it, so its frames cannot be told from the other's.
+  if (!post.alone || !contains(context_->situation.view(), post.node) ||
+      crossed == delivered_through_.end() || heard.queued == heard.at)
+    return;
+  const auto is_newer = [&](const Heard& one) {
+    return one.data == heard.data && one.at > crossed->second.at;
+  };
+  if (std::ranges::none_of(lane.fresh, is_newer)) {
+    blame(post, Promise::agreement, "reading-repeated", at,
+          fmt::format("submitted a reading of {} that was no newer than one already delivered", name));
+  }
 }
 
 void Gateways::check_owed_readings(Post& post, Nanos now) {
@@ -94,6 +146,8 @@ void Gateways::time_reading(const record::HistoryEntry& entry, Nanos at) {
   const auto heard = std::ranges::find(under_way, entry.data, &Heard::data);
   if (heard == under_way.end()) return;
   figures.slowest = std::max(figures.slowest, at - heard->queued);
+  Heard& newest = delivered_through_[context_->vehicle.original(entry.stream)];
+  if (heard->at >= newest.at) newest = *heard;
   under_way.erase(under_way.begin(), heard + 1);
 }
 

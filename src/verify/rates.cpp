@@ -25,8 +25,12 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   const Nanos at = std::chrono::floor<std::chrono::microseconds>(submit.at);
   const Nanos gap = stream.min_gap.value_or(stream.period);
   const Nanos share = gap / stream.burst;
+  // A gateway allows for its own crystal and its device's, and its own may be fast instead.
+  const double ppm = vehicle_->hardware.clock_ppm;
+  const bool relayed =
+      !vehicle_->segments.empty() && vehicle_->is_from_device(vehicle_->original(submit.stream));
   const Nanos drift{
-      static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_->hardware.clock_ppm * 1e-6)};
+      static_cast<std::int64_t>(static_cast<double>(share.count()) * (relayed ? 3 * ppm + 2 : ppm) * 1e-6)};
   const bool surging = (situation.health().surging >> stream.class_index & 1) != 0;
   // What followed an excess may have used up the room for jitter, which hardly drains by itself. So the count
   // starts afresh with a submit that keeps its distance from the last.

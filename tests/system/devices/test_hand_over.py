@@ -1,0 +1,211 @@
+"""Sweeps over a gateway's pace and a pair's hand-over, judged by what the device sent and received."""
+
+import json
+
+import pytest
+from known_failures import known_breach
+from pair import data, delivered, frames, scenario
+
+NODES = """
+bound = {crashes = 1}
+classes = {control = 10}
+segment = [{name = "wheels", bitrate = 1_000_000, gateways = ["gw-a", "gw-b"]}]
+node = [
+  {name = "fc-a", role = "computer"},
+  {name = "fc-b", role = "computer"},
+  {name = "fc-c", role = "computer"},
+  {name = "gw-a"},
+  {name = "gw-b"},
+  {name = "wheel", segment = "wheels"},
+]
+"""
+SPEED = 'name = "speed", sender = "wheel", class = "control", bytes = 8, can_id = 0x181, '
+TORQUE = 'name = "torque", sender = "fc-a", class = "control", bytes = 8, can_id = 0x201, to = "wheel", '
+# Many of its frames wait for their gap, some for several deadlines.
+UNEVEN = SPEED + "period_ms = 200, jitter_ms = 100"
+
+
+@pytest.fixture
+def fly(simulate, history_of, tmp_path):
+    def run(stream, *faults, duration_s, seed=1):
+        (tmp_path / "vehicle.toml").write_text(f"{NODES}stream = [{{{stream}}}]\n")
+        simulate(tmp_path / "vehicle.toml", scenario(tmp_path, *faults, duration_s=duration_s), "--seed", seed)
+        return history_of(tmp_path / "run")
+
+    return run
+
+
+def fault(kind, node, at_ms, **more):
+    return ", ".join(f"{key} = {value!r}" for key, value in dict(kind=kind, node=node, at_ms=at_ms, **more).items())
+
+
+def waits(history, least_ms):
+    """When each reading that waited so long was heard and submitted, in ms."""
+    submitted = {line["data"]: line["t"] for line in history if line["ev"] == "submit"}
+    times = [(line["t"] / 1000, submitted[line["data"]] / 1000) for line in frames(history, "181")[:-1]]
+    found = [(heard, passed) for heard, passed in times if passed > heard + least_ms]
+    assert len(found) >= 3
+    return found[:3]
+
+
+def assert_all_crossed(history):
+    assert data(delivered(history, "speed")) == data(frames(history, "181"))
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_gateway_keeps_up_with_a_device_that_sends_in_every_gap(fly, seed):
+    history = fly(SPEED + "min_gap_ms = 2", duration_s=4, seed=seed)
+    assert_all_crossed(history)
+    submits = [line for line in history if line["ev"] == "submit"]
+    assert max(submit["t"] - frame["t"] for submit, frame in zip(submits, frames(history, "181"))) < 30
+
+
+def test_a_reading_that_waits_as_the_run_ends_is_delivered(fly):
+    for heard, passed in waits(fly(UNEVEN, duration_s=8), 20):
+        for end in heard - 0.05, passed - 10:
+            history = fly(UNEVEN, duration_s=end / 1000)
+            assert frames(history, "181")[-1]["t"] / 1000 == heard
+            assert_all_crossed(history)
+
+
+def test_a_reading_whose_gap_outlasts_the_run_is_delivered(fly):
+    slow = SPEED + "period_ms = 5000, jitter_ms = 3000"
+    heard, _ = waits(fly(slow, duration_s=200), 1100)[0]
+    assert_all_crossed(fly(slow, duration_s=(heard + 1) / 1000))
+
+
+@pytest.mark.parametrize("kind", ["crash", "leave", "link_down"])
+def test_the_standby_passes_on_a_reading_that_was_waiting(fly, kind):
+    burst = fault("babble", "wheel", 100, own_frames=True, for_ms=0.2).replace("True", "true")
+    for length in "0.2", "3":
+        history = fly(
+            SPEED + "period_ms = 5000, offset_ms = 4000",
+            burst.replace("0.2", length),
+            fault(kind, "gw-a", 300),
+            duration_s=0.5,
+        )
+        first, *_, last = data(frames(history, "181"))
+        assert data(delivered(history, "speed")) == [first, last]
+
+
+def test_a_reading_that_waits_as_the_first_gateway_returns_is_delivered(fly):
+    for heard, passed in waits(fly(UNEVEN, fault("crash", "gw-a", 0), duration_s=8), 30):
+        history = fly(UNEVEN, fault("crash", "gw-a", 0, restart_after_ms=heard), duration_s=passed / 1000 + 0.3)
+        back = [line["t"] for line in history if line["ev"] == "view"][-1]
+        assert heard < back / 1000 < passed
+        assert_all_crossed(history)
+
+
+@pytest.mark.parametrize("stall_ms", [6, 8, 10])
+def test_a_standby_that_stalls_at_the_takeover_repeats_nothing(fly, stall_ms):
+    took_over = 0
+    for at in range(101, 125, 2):
+        faults = fault("crash", "gw-a", at, restart_after_ms=1), fault("pause", "gw-b", at - 3, for_ms=stall_ms)
+        history = fly(SPEED + "period_ms = 2, offset_ms = 0", *faults, duration_s=0.2)
+        sent, got = data(frames(history, "181")), delivered(history, "speed")
+        places = [sent.index(one) for one in data(got)]
+        assert places == sorted(set(places))
+        took_over += any("via" in line for line in got)
+    assert took_over
+
+
+@pytest.mark.known_failure("K8: the two gateways deliver the view at different times")
+def test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once(fly):
+    stream, crash = SPEED + "period_ms = 1", fault("crash", "gw-a", 50, restart_after_ms=50)
+    back = [line["t"] for line in fly(stream, crash, duration_s=0.2) if line["ev"] == "view"][-1]
+    history = fly(stream, crash, fault("pause", "gw-a", back / 1000 - 0.05, for_ms=4), duration_s=0.2)
+    sent = data(line for line in frames(history, "181") if line["t"] > 90_000)
+    with known_breach():
+        assert [one for one in data(delivered(history, "speed")) if one in sent] == sent
+
+
+def set_points(history):
+    """The number of each that the wheel got."""
+    number = {line["data"]: line["n"] for line in history if line["ev"] == "submit"}
+    return [number[one] for one in data(frames(history, "201", "wheel"))]
+
+
+@pytest.mark.parametrize("cut", ["link_down", "split"])
+def test_a_gateway_that_is_cut_off_does_not_answer_a_new_command_with_its_old_one(fly, cut):
+    for back in range(494, 510, 2):
+        split = f'kind = "split", side = ["gw-b", "fc-c"], at_ms = {back - 20}'
+        history = fly(
+            TORQUE + "period_ms = 200, offset_ms = 125, repeat = true",
+            fault("crash", "gw-a", 200, restart_after_ms=back - 200),
+            split if cut == "split" else fault(cut, "gw-b", back + 4),
+            duration_s=0.8,
+        )
+        assert any(line["ev"] == "excluded" and line["node"] == "gw-b" for line in history)
+        assert set_points(history) == sorted(set_points(history)) and set_points(history)[-1] == 3
+
+
+def test_a_leaver_that_stalls_writes_nothing_after_its_heir(fly):
+    for at in range(210, 222):
+        faults = fault("leave", "gw-a", at), fault("pause", "gw-a", at + 0.3, for_ms=15)
+        history = fly(TORQUE + "period_ms = 3, repeat = true", *faults, duration_s=0.3)
+        assert frames(history, "201")[-1]["sent_by"] == ["gw-b"]
+        assert set_points(history) == sorted(set_points(history))
+
+
+def test_an_overwritten_set_point_is_restored_on_a_vehicle_with_no_other_traffic(fly):
+    history = fly(
+        TORQUE + "period_ms = 1000, offset_ms = 100, repeat = true",
+        fault("link_down", "gw-a", 50, segment="wheels", for_ms=1100),
+        fault("pause", "gw-a", 110),
+        duration_s=2,
+    )
+    assert set_points(history) == [0, 1, 0, 1]
+
+
+def test_a_gateways_program_gets_no_outcome_of_a_reading(kestrel, environment, history_of, tmp_path):
+    program = tmp_path / "idle.py"
+    program.write_text(
+        "#!/usr/bin/python3\nimport kestrel\n"
+        "class Idle(kestrel.Application):\n"
+        "    def on_accept(self, *outcome): raise AssertionError(outcome)\n"
+        "kestrel.run(Idle())\n"
+    )
+    program.chmod(0o755)
+    nodes = NODES.replace('{name = "gw-b"', '{name = "gw-b", program = ["./idle.py"]')
+    (tmp_path / "vehicle.toml").write_text(f"{nodes}stream = [{{{SPEED}period_ms = 10}}]\n")
+    faults = scenario(tmp_path, fault("crash", "gw-a", 50), duration_s=0.2)
+    kestrel("run", tmp_path / "vehicle.toml", faults, "--out", tmp_path / "run", env=environment)
+    assert any(line["ev"] == "accept" and "via" in line for line in history_of(tmp_path / "run"))
+
+
+@pytest.fixture
+def checks_failed_by(kestrel, tmp_path):
+    def check(history):
+        history.sort(key=lambda line: line["t"])
+        (tmp_path / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in history))
+        files = "--vehicle", tmp_path / "vehicle.toml", "--history", tmp_path / "history.jsonl"
+        promises = json.loads(kestrel("check", *files, "--json", status=1).stdout)["promises"]
+        return {breach["check"] for promise in promises.values() for breach in promise["first"]}
+
+    return check
+
+
+def test_the_checker_sees_a_frame_dropped_within_a_timers_slack(fly, checks_failed_by):
+    history = fly(SPEED + "period_ms = 10, min_gap_ms = 2", duration_s=0.2)
+    frame = frames(history, "181")[10]
+    history.append(frame | {"t": frame["t"] - 150, "queued": frame["t"] - 300, "frame": "181#" + "00" * 8})
+    assert checks_failed_by(history) == {"reading-lost"}
+
+
+def test_the_checker_sees_a_frame_that_came_between_a_submit_and_its_delivery_lost(fly, checks_failed_by):
+    history = fly(SPEED + "period_ms = 5000, offset_ms = 100", fault("crash", "gw-a", 300), duration_s=0.5)
+    (frame,) = frames(history, "181")
+    history.append(frame | {"t": frame["t"] + 120, "frame": "181#" + "00" * 8})
+    assert checks_failed_by(history) == {"reading-lost"}
+
+
+def test_the_checker_sees_a_cut_off_gateway_answer_a_newer_command(fly, checks_failed_by):
+    history = fly(
+        TORQUE + "period_ms = 200, offset_ms = 140, repeat = true",
+        fault("crash", "gw-a", 200, restart_after_ms=300),
+        'kind = "split", side = ["gw-b", "fc-c"], at_ms = 490',
+        duration_s=0.7,
+    )
+    *_, old, new = frames(history, "201")
+    history.append(old | {"t": new["t"] + 200})
+    assert checks_failed_by(history) == {"command-stale"}
