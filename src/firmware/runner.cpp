@@ -80,9 +80,13 @@ void Runner::wind_down() {
   off_by_ = now_ + kLongestWindDown;
   if (boot_.store != nullptr && !vehicle_.classes.empty())
     needed_until_ = std::min(now_ + vehicle_.classes.back().deadline + kTimeToAccept, *off_by_);
+  stack_->wind_down(now_);
   application_.on_last_call();
   follow_up();
-  stack_->wind_down(now_);
+}
+
+bool Runner::is_needed() const {
+  return now_ + kTimeToAccept < needed_until_ || ApplicationHost::is_needed();
 }
 
 // The stack refuses what the last callbacks submit, and a fetch that they begin has no answer.

@@ -35,6 +35,7 @@ class Runner : public node::ApplicationHost {
   [[nodiscard]] bool may_switch_off() const { return now_ >= needed_until_ && stack_->status().settled; }
   void switch_off();
 
+  [[nodiscard]] bool is_needed() const override;
   [[nodiscard]] std::uint32_t life() const override { return boot_.life; }
 
   const Boot& boot_;

@@ -111,7 +111,7 @@ void Device::take_from_outside(const Outgoing& outgoing) {
 
 std::optional<Outgoing> Device::next(Nanos now) {
   if (babbles_ == 0) return waiting_.empty() ? std::nullopt : std::optional(waiting_.front());
-  if (!babbled_ && !stopped_) {
+  if (!babbled_) {
     const bool own = babbles_own_frames_ && !sources_.empty();
     babbled_ = {own ? make_frame(sources_.front()) : can::Frame{.id = 0, .dlc = 8}, now};
   }

@@ -33,7 +33,7 @@ class Device {
 
   // It sends each of its streams once a period, from `now` on and until stop().
   void begin(Nanos now);
-  // It makes and takes no more frames, but sends those that it has.
+  // It makes and takes no more frames, but sends those that it has. A babble goes on.
   void stop() { stopped_ = true; }
   [[nodiscard]] Nanos next_release() const;
   // A frame that has not yet been sent gives way to the next of its stream.
@@ -56,6 +56,7 @@ class Device {
   // A pause or a babble. They nest.
   void stall(const vehicle::Fault& fault);
   void unstall(const vehicle::Fault& fault);
+  [[nodiscard]] bool babbles() const { return babbles_ != 0; }
   [[nodiscard]] bool running() const { return alive_ && pauses_ + babbles_ == 0; }
 
  private:

@@ -50,15 +50,17 @@ void PlainBus::begin(Nanos zero) {
 void PlainBus::stop() {
   for (Seat& seat : seats_) seat.device.stop();
   moved_at_ = wire_.now();
+  if (std::ranges::any_of(seats_, &Device::babbles, &Seat::device)) end();  // it would never drain
 }
 
 bool PlainBus::drains(Nanos now) const {
-  return now < moved_at_ + segment_.least_timeout() && std::ranges::any_of(seats_, [](const Seat& seat) {
-           return seat.loaded || seat.device.waiting() != 0;
-         });
+  return !ended_ && now < moved_at_ + segment_.least_timeout() &&
+         std::ranges::any_of(seats_,
+                             [](const Seat& seat) { return seat.loaded || seat.device.waiting() != 0; });
 }
 
 void PlainBus::end() {
+  if (std::exchange(ended_, true)) return;
   surroundings_.on_line({.at = wire_.now(), .segment = id_, .kind = record::SegmentLine::Kind::end},
                         kSimulated);
 }
@@ -179,6 +181,7 @@ void PlainBus::obey(const can::Frame& frame, NodeSet receivers) {
 // A gateway's acceptance filter passes only the identifiers of the segment's streams.
 void PlainBus::tell_gateways(wire::Report report) {
   if (mapping_of(report.event.frame) == nullptr) return;
+  if (ended_) report.receivers = 0;
   for (NodeSet* set : {&report.receivers, &report.senders}) {
     const NodeSet stations = std::exchange(*set, 0) & segment_.all_stations() & ~segment_.device_stations();
     for_each_node(stations, [&](NodeId station) { *set |= only(segment_.gateways[station]); });

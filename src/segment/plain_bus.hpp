@@ -42,7 +42,7 @@ class PlainBus {
   void stop();
   // After that: whether frames that the devices had queued may still come.
   [[nodiscard]] bool drains(Nanos now) const;
-  // The gateways pass on no more readings.
+  // The gateways pass on no more readings. Only the first call counts.
   void end();
   void set_power(NodeId station, bool on);
   [[nodiscard]] wire::Wire& wire() { return wire_; }
@@ -79,6 +79,7 @@ class PlainBus {
   Nanos zero_{};
   Nanos moved_at_{};    // the last frame, or the stop
   Nanos next_round_{};  // when some device may next have another frame to send
+  bool ended_ = false;
 };
 
 }  // namespace kestrel::segment

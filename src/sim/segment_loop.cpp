@@ -48,7 +48,6 @@ bool SegmentLoop::drain() const {
 }
 
 void SegmentLoop::end() {
-  if (std::exchange(ended_, true)) return;
   for (std::size_t id = 0; id < buses_.size(); ++id) bus(static_cast<SegmentId>(id)).end();
 }
 

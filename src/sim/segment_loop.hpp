@@ -45,7 +45,6 @@ class SegmentLoop final : segment::Surroundings {
   Witness& witness_;
   SegmentTap tap_;
   PlantLoop* plant_ = nullptr;
-  bool ended_ = false;
   std::deque<segment::PlainBus> buses_;
   std::vector<Nanos> wakes_;  // the earliest of each that is on the engine's agenda
 };

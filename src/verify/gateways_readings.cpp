@@ -68,7 +68,7 @@ void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const r
   const Situation& situation = context_->situation;
   const Nanos calm_from =
       std::max(lane.submitted_at - context_->vehicle.hardware.deadline_recovery(), Nanos{1});
-  if (!cables_[post.segment].ended && submit.at < lane.submitted_at + gap - slack(gap) &&
+  if (!cables_[post.segment].ended && !post.leaving && submit.at < lane.submitted_at + gap - slack(gap) &&
       situation.timely(lane.submitted_at, submit.at) &&
       contains(situation.timeline().throughout(calm_from, submit.at).members(), post.node))
     fail("reading-too-soon", "within min_gap_ms of the last");
@@ -100,7 +100,7 @@ void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping,
   const std::string& name = context_->vehicle.streams[mapping.stream].name;
   Lane& lane = lane_of(post, mapping);
   const Heard& oldest = lane.fresh.front();
-  if (oldest.at <= std::max(post.stalled_until, post.active_since) + slack({})) {
+  if (post.leaving || oldest.at <= std::max(post.stalled_until, post.active_since) + slack({})) {
     lane.next_turn = kNever;
   } else if (&oldest != &heard && oldest.turn + kSameInstant < oldest.overtaken_at &&
              oldest.data != lane.submitted) {
@@ -123,7 +123,11 @@ void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping,
 }
 
 void Gateways::check_owed_readings(Post& post, Nanos now) {
-  if (post.leaving || post.active_since == kNever) return;
+  if (post.active_since == kNever || (post.leaving && !contains(context_->situation.view(), post.node)))
+    return;
+  // A leaver pauses for its outcomes, and then for its removal.
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const Nanos pause = post.leaving ? vehicle.hardware.deadline_recovery() : Nanos{0};
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     Lane& lane = lane_of(post, mapping);
     if (lane.owed_since == kNever) continue;
@@ -131,7 +135,7 @@ void Gateways::check_owed_readings(Post& post, Nanos now) {
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const Nanos due =
         std::max({lane.owed_since, post.active_since, lane.submitted_at + gap, post.stalled_until});
-    if (now <= due + slack(gap)) continue;
+    if (now <= due + pause + slack(gap)) continue;
     blame(post, Promise::no_silent_failure, "reading-lost", due,
           fmt::format("did not submit the reading of {} that it heard at {}", stream.name,
                       millis(lane.owed_since)));

@@ -26,6 +26,7 @@ void Leavers::on_fault(const record::Fault& fault) {
 
 void Leavers::on_outcome(const record::Event& event, const Message& message) {
   if (!contains(leaving(), event.node) || message.submitted <= asked_at_[event.node]) return;
+  if (context_->vehicle.is_from_device(context_->vehicle.original(event.stream))) return;
   if (message.refused() && event.at == message.submitted) return;
   context_->breach(Promise::membership, "leave-refusal", event.at, [&]() -> Description {
     return {

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from known_failures import known_breach
+from known import known_breach
 from pair import data, delivered, frames, scenario
 
 NODES = """
@@ -27,16 +27,20 @@ UNEVEN = SPEED + "period_ms = 200, jitter_ms = 100"
 
 @pytest.fixture
 def fly(simulate, history_of, tmp_path):
-    def run(stream, *faults, duration_s, seed=1):
-        (tmp_path / "vehicle.toml").write_text(f"{NODES}stream = [{{{stream}}}]\n")
-        simulate(tmp_path / "vehicle.toml", scenario(tmp_path, *faults, duration_s=duration_s), "--seed", seed)
+    def run(stream, *faults, duration_s, seed=1, nodes=NODES):
+        (tmp_path / "vehicle.toml").write_text(f"{nodes}stream = [{{{stream}}}]\n")
+        simulate(
+            tmp_path / "vehicle.toml", scenario(tmp_path, *faults, duration_s=duration_s), "--seed", seed
+        )
         return history_of(tmp_path / "run")
 
     return run
 
 
 def fault(kind, node, at_ms, **more):
-    return ", ".join(f"{key} = {value!r}" for key, value in dict(kind=kind, node=node, at_ms=at_ms, **more).items())
+    return ", ".join(
+        f"{key} = {value!r}" for key, value in dict(kind=kind, node=node, at_ms=at_ms, **more).items()
+    )
 
 
 def waits(history, least_ms):
@@ -90,7 +94,9 @@ def test_the_standby_passes_on_a_reading_that_was_waiting(fly, kind):
 
 def test_a_reading_that_waits_as_the_first_gateway_returns_is_delivered(fly):
     for heard, passed in waits(fly(UNEVEN, fault("crash", "gw-a", 0), duration_s=8), 30):
-        history = fly(UNEVEN, fault("crash", "gw-a", 0, restart_after_ms=heard), duration_s=passed / 1000 + 0.3)
+        history = fly(
+            UNEVEN, fault("crash", "gw-a", 0, restart_after_ms=heard), duration_s=passed / 1000 + 0.3
+        )
         back = [line["t"] for line in history if line["ev"] == "view"][-1]
         assert heard < back / 1000 < passed
         assert_all_crossed(history)
@@ -100,7 +106,9 @@ def test_a_reading_that_waits_as_the_first_gateway_returns_is_delivered(fly):
 def test_a_standby_that_stalls_at_the_takeover_repeats_nothing(fly, stall_ms):
     took_over = 0
     for at in range(101, 125, 2):
-        faults = fault("crash", "gw-a", at, restart_after_ms=1), fault("pause", "gw-b", at - 3, for_ms=stall_ms)
+        faults = fault("crash", "gw-a", at, restart_after_ms=1), fault(
+            "pause", "gw-b", at - 3, for_ms=stall_ms
+        )
         history = fly(SPEED + "period_ms = 2, offset_ms = 0", *faults, duration_s=0.2)
         sent, got = data(frames(history, "181")), delivered(history, "speed")
         places = [sent.index(one) for one in data(got)]
@@ -117,6 +125,25 @@ def test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once(fly)
     sent = data(line for line in frames(history, "181") if line["t"] > 90_000)
     with known_breach():
         assert [one for one in data(delivered(history, "speed")) if one in sent] == sent
+
+
+@pytest.mark.parametrize(
+    "keeps_it",
+    [
+        [fault("crash", "fc-c", 99, restart_after_ms=600)],
+        [fault("crash", "fc-c", 101, restart_after_ms=600)],
+        [fault("disk_full", node, 80, for_ms=600) for node in ("fc-b", "fc-c")],
+    ],
+)
+def test_a_leaver_passes_readings_on_for_as_long_as_it_must_stay(fly, keeps_it):
+    nodes = NODES.replace('["gw-a", "gw-b"]', '["fc-a", "fc-b"]')
+    history = fly(
+        SPEED + "period_ms = 5", fault("leave", "fc-a", 100), *keeps_it, duration_s=1.2, nodes=nodes
+    )
+    (left,) = [line["t"] for line in history if line.get("kind") == "left"]
+    got = set(data(delivered(history, "speed")))
+    lost = [line["t"] for line in frames(history, "181") if line["data"] not in got]
+    assert left > 680_000 and not [at for at in lost if 150_000 < at < 680_000] and len(lost) < 20
 
 
 def set_points(history):
