@@ -10,26 +10,13 @@ namespace {
 
 constexpr std::size_t kMostFramesShown = 400;
 
-struct Tape final : record::Observer {
-  void on_fault(const record::Fault& fault) override { faults.push_back(fault); }
-  void on_delivery(const record::Delivery& delivery) override {
-    for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
-      if (entry.is_view() && position >= next_view) {
-        views.push_back({delivery.at, entry.members()});
-        next_view = position + 1;
-      }
-      ++position;
-    }
-  }
+struct Tape final : FaultTape {
   void on_attempts(std::span<const record::Attempt> more) override {
     std::ranges::copy_if(more, std::back_inserter(attempts),
                          [](const record::Attempt& attempt) { return attempt.end > Nanos{0}; });
   }
 
-  std::vector<record::Fault> faults;
   std::vector<record::Attempt> attempts;
-  std::vector<ViewChange> views;
-  record::Position next_view = 0;
 };
 
 std::string names(const vehicle::Vehicle& vehicle, NodeSet nodes) {

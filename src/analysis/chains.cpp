@@ -11,7 +11,14 @@ constexpr std::int64_t kMostReleasesTried = 10'000;
 
 bool scheduled(const Stream& stream) { return stream.offset && !stream.min_gap; }
 
-Nanos delivery_of(const StreamBound& bound) { return bound.worst - bound.flag_margin; }
+// A device's reading goes through whichever of its gateways is active. kNever if there is no bound.
+Nanos delivery_of(const vehicle::Vehicle& vehicle, const Analysis& analysis, StreamId id) {
+  const auto through = [](const StreamBound& bound) {
+    return bound.worst == kNever ? kNever : bound.worst - bound.flag_margin;
+  };
+  const bool has_copy = id > 0 && vehicle.streams[id - 1].is_copy;
+  return std::max(through(analysis.streams[id]), through(analysis.streams[has_copy ? id - 1 : id]));
+}
 
 // How many releases of its first stream there are before the schedules repeat, or 0 if that is too many.
 std::int64_t releases_in_cycle(const vehicle::Vehicle& vehicle, const vehicle::Chain& chain) {
@@ -37,7 +44,7 @@ Nanos scheduled_waits(const vehicle::Vehicle& vehicle, const vehicle::Chain& cha
     Nanos waits = first.jitter + analysis.clock_error;
     for (std::size_t link = 1; link < chain.streams.size(); ++link) {
       const Stream& next = vehicle.streams[chain.streams[link]];
-      const Nanos delivered = submitted + delivery_of(analysis.streams[chain.streams[link - 1]]);
+      const Nanos delivered = submitted + delivery_of(vehicle, analysis, chain.streams[link - 1]);
       const Nanos ahead = (*next.offset - delivered - analysis.clock_error) % next.period;
       const Nanos to_release =
           std::max((ahead + next.period) % next.period, *next.offset - delivered - analysis.clock_error);
@@ -58,8 +65,9 @@ StreamBound bound_of(const vehicle::Vehicle& vehicle, const vehicle::Chain& chai
   Nanos waits{0};
   for (const StreamId id : chain.streams) {
     const Stream& stream = vehicle.streams[id];
-    if (analysis.streams[id].worst == kNever) return {kNever, {}, "one of its streams has none"};
-    deliveries += delivery_of(analysis.streams[id]);
+    const Nanos delivery = delivery_of(vehicle, analysis, id);
+    if (delivery == kNever) return {kNever, {}, "one of its streams has none"};
+    deliveries += delivery;
     if (id == chain.streams[0]) continue;
     if (stream.min_gap && !chain.answer)
       return {kNever, {}, "a sporadic stream may answer at any time, unless the chain has an answer_ms"};

@@ -121,15 +121,19 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
   std::map<std::uint64_t, shard::Resumes> missed;
   std::ifstream newcomers(spec.folder / kNewcomers);
   for (std::uint64_t item = 0; newcomers >> item;) newcomers >> missed[item].least >> missed[item].most;
-  for (const std::uint64_t item : items) {
+  const auto take = [&](std::uint64_t item) {
     const std::filesystem::path run = spec.folder / folder_name(item);
-    if (!store::holds_run(run)) continue;
+    if (!store::holds_run(run)) return;
     const std::vector<record::Part> parts = record::Reader(run).parts();
     const auto finished = static_cast<int>(std::ranges::count_if(parts, &record::Part::finished));
     known.least = std::min(known.least, missed[item].least + finished);
     known.most = std::max(known.most, missed[item].most + static_cast<int>(parts.size()));
-  }
-  return known.least <= known.most ? known : kUnknown;
+  };
+  std::ranges::for_each(items, take);
+  if (known.least <= known.most) return known;
+  // All these are new. The other shards' vehicles may have flown this part already, or not.
+  std::ranges::for_each(items_in(spec.folder), take);
+  return known.least <= known.most ? shard::Resumes{std::max(known.least - 1, 0), known.most} : kUnknown;
 }
 
 void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items) {

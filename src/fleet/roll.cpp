@@ -7,9 +7,11 @@
 #include "fleet/earlier_fleet.hpp"
 #include "fleet/pooled/control.hpp"
 #include "link/acceptor.hpp"
+#include "record/reader.hpp"
 #include "sim/console.hpp"
 #include "store/earlier_runs.hpp"
 #include "vehicle/input_error.hpp"
+#include "verify/reported.hpp"
 
 namespace kestrel::fleet {
 namespace {
@@ -46,6 +48,24 @@ std::optional<std::vector<std::string>> missing_in_summary(const fs::path& folde
   const Json summary = Json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   if (!summary.contains("missing")) return std::nullopt;
   return summary["missing"].get<std::vector<std::string>>();
+}
+
+// Of a vehicle that left no summary. Its record keeps every failure that it has shown.
+Line line_from_record(std::uint64_t item, const fs::path& folder) try {
+  const record::Reader reader(folder);
+  Line line{.item = item,
+            .state = State::no_result,
+            .program_failed = !reader.outline().program_failures().empty()};
+  if (reader.outline().findings.empty()) return line;
+  const verify::Findings findings = verify::load_findings(reader.outline().findings);
+  for (std::size_t promise = 0; promise < findings.size(); ++promise) {
+    if (!findings[promise].claimed || findings[promise].breaches == 0) continue;
+    line.violations += findings[promise].breaches;
+    line.broken.emplace_back(verify::kPromiseNames[promise]);
+  }
+  return line;
+} catch (const vehicle::InputError&) {
+  return {item, State::no_result};
 }
 
 }  // namespace
@@ -130,7 +150,7 @@ Line line_from_folder(std::uint64_t item, const fs::path& folder) {
   try {
     return finished_line(item, Json::parse(std::ifstream(folder / "summary.json")));
   } catch (const Json::exception&) {
-    return {item, State::no_result};
+    return line_from_record(item, folder);
   }
 }
 
@@ -197,7 +217,8 @@ std::string roll_text(std::span<const Line> lines) {
   for (const Line& line : lines) {
     const std::string name = folder_name(line.item);
     if (!line.under_way() && line.state != State::finished && line.state != State::cut_short) {
-      text += fmt::format("{}  {}\n", name, name_of(line.state));
+      text +=
+          fmt::format("{}  {}{}\n", name, name_of(line.state), line.failed() ? "  " + line.verdict() : "");
       continue;
     }
     const std::string group = line.under_way()

@@ -50,9 +50,10 @@ Case case_of_programs_that_did_not_fail(const json& summary) {
   const json& programs = summary["programs"];
   if (const std::vector<std::string> absent = programs.at("not_started"); !absent.empty())
     return {"program", skipped, fmt::format("never started: {}", fmt::join(absent, ", "))};
-  if (summary.contains("/counters/programs_unheard"_json_pointer))
+  if (programs.at("started").empty()) return {"program", skipped, kNoPrograms};
+  if (summary.contains("/counters/programs_unheard"_json_pointer) || !summary.value("finished", true))
     return {"program", skipped, "it is not known how one ended"};
-  return programs.at("started").empty() ? Case{"program", skipped, kNoPrograms} : Case{"program"};
+  return {"program"};
 }
 
 Case case_of_programs(const json& summary, const std::string& replay) {
@@ -138,8 +139,13 @@ Suite suite_of_run(std::string name, const json& summary) {
   for (const auto& [promise, finding] : summary.at("promises").items())
     suite.cases.push_back(case_of_promise(promise, finding, replay));
   suite.cases.push_back(case_of_programs(summary, replay));
-  if (summary.at("counters").contains("interrupted"))
+  if (!summary.value("finished", true)) {
+    suite.cases.push_back({"finished", error, "its record is cut short"});
+  } else if (summary.at("counters").contains("interrupted")) {
     suite.cases.push_back({"finished", error, "it was interrupted"});
+  }
+  if (const auto gaps = summary.value("not_judged", std::vector<std::string>()); !gaps.empty())
+    suite.cases.push_back({"not_judged", skipped, fmt::to_string(fmt::join(gaps, "; "))});
   return suite;
 }
 

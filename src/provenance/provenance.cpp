@@ -31,6 +31,26 @@ std::string sha256_of(const fs::path& file) {
   return bytes.eof() ? fmt::format("{:02x}", fmt::join(digest, "")) : "";
 }
 
+// With the modules and packages in that folder which its imports name, since those are part of the program.
+void add_script(std::set<std::string>& files, const fs::path& script, const fs::path& folder) {
+  if (!files.insert(script).second || script.extension() != ".py" || !is_file(script)) return;
+  std::ifstream text(script);
+  for (std::string line; std::getline(text, line);) {
+    if (line.find("import") == std::string::npos) continue;
+    std::ranges::replace_if(
+        line, [](unsigned char letter) { return letter != '_' && std::ispunct(letter) != 0; }, ' ');
+    std::istringstream words(line);
+    for (std::string name; words >> name;) {
+      add_script(files, folder / (name + ".py"), folder);
+      if (!is_file(folder / name / "__init__.py")) continue;
+      for (const fs::path& file :
+           fs::recursive_directory_iterator(folder / name, fs::directory_options::skip_permission_denied)) {
+        if (file.extension() == ".py") add_script(files, file, folder);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::string version() { return KESTREL_VERSION; }
@@ -59,9 +79,9 @@ record::Input input(std::string role, const fs::path& file) {
 
 std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle) {
   std::set<std::string> files;
-  for_each_program(vehicle, [&](const std::vector<std::string>& program) {
-    files.insert(on_path(program.front()));
-    files.insert(program.begin() + 1, program.end());
+  for_each_program(vehicle, [&](std::vector<std::string> program) {
+    program.front() = on_path(program.front());
+    for (const fs::path file : program) add_script(files, file, file.parent_path());
   });
   std::vector<record::Input> programs;
   for (const std::string& file : files) {

@@ -15,7 +15,7 @@ std::string on_path(const std::string& name);
 bool can_run(const std::string& program);
 // The hash is empty for what cannot be read again, such as a pipe.
 record::Input input(std::string role, const std::filesystem::path& file);
-// Every file that a `program` names.
+// Every file that a `program` names, and the Python modules beside it that it imports.
 std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle);
 // The vehicle, the scenario if there is one, and those.
 record::Provenance of_run(const std::filesystem::path& vehicle_file, const vehicle::Vehicle& vehicle,

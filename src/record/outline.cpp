@@ -99,6 +99,16 @@ void Outline::add(ChunkKind kind, Nanos to, std::string_view text) {
   }
 }
 
+std::vector<ProgramFailure> Outline::program_failures() const {
+  std::vector<ProgramFailure> all;
+  for (const Part& part : parts) std::ranges::copy(part.program_failures, std::back_inserter(all));
+  for (const Start& start : starts) {
+    if (!start.end.empty())
+      std::ranges::copy(parse_run_end(start.end).program_failures, std::back_inserter(all));
+  }
+  return all;
+}
+
 void Outline::add_info(Nanos to, std::string_view text) {
   const RunInfo info = parse_run_info(text);
   const bool amends = !parts.empty() && info.lineage == (lineage_is_latest ? lineage : Lineage{});

@@ -34,6 +34,8 @@ struct Outline {
 
   // Of each start.
   [[nodiscard]] std::vector<RunInfo> infos() const;
+  // Of all the parts, finished or not.
+  [[nodiscard]] std::vector<ProgramFailure> program_failures() const;
 
   // It lies past all that have been dropped before.
   void drop(const Gap& gap);

@@ -108,7 +108,21 @@ bool is_same(const Json& one, const Json& other) {
   });
 }
 
+Json without_paths(Json plan) {
+  if (!plan.contains("program_sha256")) return plan;
+  std::vector<std::string> hashes(plan["program_sha256"].begin(), plan["program_sha256"].end());
+  std::ranges::sort(hashes);
+  plan["program_sha256"] = hashes;
+  plan.erase("vehicle_dir");
+  return plan;
+}
+
 }  // namespace
+
+bool Job::operator==(const Job& other) const {
+  return kind == other.kind && items == other.items && program == other.program &&
+         without_paths(plan) == without_paths(other.plan);
+}
 
 std::string this_program() {
   static const std::string kHash = [] {

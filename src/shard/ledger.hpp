@@ -37,10 +37,11 @@ std::string this_program();
 struct Job {
   std::string kind;  // "campaign" or "fleet"
   std::uint64_t items = 0;
-  Json plan;  // everything that decides the results; nothing that varies by machine
+  Json plan;  // everything that decides the results
   std::string program = this_program();
 
-  bool operator==(const Job&) const = default;
+  // Where a machine keeps the programs makes no other job.
+  bool operator==(const Job& other) const;
 };
 
 // What becomes of the results that a ledger already holds. A fleet's next part supersedes them.

@@ -83,7 +83,7 @@ Json Console::status(bool stopped) const {
               {"held_by", Json()},
               {"stopped", stopped},
               {"broken", promises_in(broken_in(so_far))},
-              {"program_failed", simulation_.program_failed()},
+              {"program_failed", simulation_.program_failed() || !so_far.program_failures.empty()},
               {"troubles", standing.health.troubles(standing.last_accept)},
               {"accepted", so_far.tally.accepted},
               {"refused", so_far.tally.refused},
@@ -147,7 +147,7 @@ void Console::publish(Progress& progress, Nanos elapsed, bool stopped) {
   progress.refused = so_far.tally.refused;
   progress.violations = so_far.violations();
   progress.broken = broken_in(so_far);
-  progress.program_failed = simulation_.program_failed();
+  progress.program_failed = simulation_.program_failed() || !so_far.program_failures.empty();
   standing.health.stopped = stopped;
   progress.health = standing.health;
   progress.last_accept = standing.last_accept;

@@ -2,11 +2,18 @@
 
 #include <utility>
 
+#include "deploy/stock_timing.hpp"
+
 namespace kestrel::trace {
 
-// Computers that can be heard vouch in every beat, and this is two beats.
+// Computers that can be heard vouch in every beat. This is two beats, and any wait for a spare computer's
+// turn.
 Signs::Signs(const vehicle::Vehicle& vehicle, DecodeSink& sink)
-    : bound_(vehicle.bound), longest_silence_(5000 * vehicle.bit_time()), sink_(sink) {}
+    : bound_(vehicle.bound),
+      longest_silence_(vehicle.hardware.is_stock()
+                           ? 2 * deploy::stock_beat(vehicle) + deploy::adapters_of(vehicle).turn
+                           : 5000 * vehicle.bit_time()),
+      sink_(sink) {}
 
 void Signs::on_frame(Nanos at, const Captured& seen, const deploy::FrameLabel& label) {
   if (label.node != kNoNode) {

@@ -75,6 +75,12 @@ void BusWindow::add_attempt(Nanos end, NodeSet senders, bool failed) {
   });
 }
 
+void BusWindow::forget(NodeSet senders) {
+  for_each_node(senders, [&](NodeId node) { transmit_errors_[node] = stock_errors_[node] = 0; });
+  counting_ &= ~senders;
+  faulty_ &= ~senders;
+}
+
 bool BusWindow::good(Nanos now, NodeSet correct) const {
   return now >= joined_since_ + bound_.window && now >= all_.clear_from && (faulty_ & correct) == 0;
 }

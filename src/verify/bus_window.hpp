@@ -22,6 +22,8 @@ class BusWindow {
   void add_burst(Nanos at, int frames);
   void add_aimed_error(Nanos at);
   void add_attempt(Nanos end, NodeSet senders, bool failed);
+  // Their controllers have lost power, and their counts of errors with it.
+  void forget(NodeSet senders);
   // Senders that fail more than one attempt in ten.
   [[nodiscard]] NodeSet faulty_senders() const { return faulty_; }
 

@@ -49,9 +49,11 @@ void Situation::on_fault(const record::Fault& fault) {
                  .node = fault.node,
                  .buses = fault.buses});
   }
-  if (fault.kind == FaultKind::power_cycle) joined_ = 0;
+  NodeSet afresh = fault.kind == FaultKind::power_cycle ? ~NodeSet{0} : 0;
   const bool life_changes = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
-  if (life_changes && fault.node != kNoNode) joined_ &= ~only(fault.node);
+  if (life_changes && fault.node != kNoNode) afresh = only(fault.node);
+  joined_ &= ~afresh;
+  for (BusWindow& window : buses_) window.forget(afresh);
   if (fault.kind == FaultKind::restart && fault.node != kNoNode) restarted_ |= only(fault.node);
   if (fault.disk == vehicle::DiskFate::empty) blank_ |= disks_harmed(fault);
   for (BusId bus = 0; bus < kBusCount; ++bus) {

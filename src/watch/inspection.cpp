@@ -27,7 +27,7 @@ report::Json failures_of(const std::filesystem::path& folder, const record::Read
   };
   const auto summary = report::Json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
   if (!summary.contains("promises") || !summary.contains("program_failures")) {
-    for (const record::ProgramFailure& failure : reader.info().program_failures)
+    for (const record::ProgramFailure& failure : reader.outline().program_failures())
       add(report::micros(failure.at), "failure", failure.text());
     return marks;
   }

@@ -50,14 +50,15 @@ class Families {
           condition == condition_of(line) ? 1 : 0, {{"condition", std::string(condition)}});
     }
     add("vehicle_running", "1 from the vehicle's start until its run has ended.", line.under_way() ? 1 : 0);
-    if (line.gauges.empty()) return;
-    add_figures(line, kFigures);
-    if (line.under_way()) add_figures(line, kLiveFigures);
+    if (line.gauges.empty() && !line.failed()) return;
     add("program_failed", "1 once a user's program has failed.", line.program_failed ? 1 : 0);
     for (const std::string_view promise : verify::kPromiseNames) {
       add("promise_broken", "1 once the promise has been broken. 0 does not mean that it was judged.",
           std::ranges::count(line.broken, promise) != 0 ? 1 : 0, {{"promise", std::string(promise)}});
     }
+    if (line.gauges.empty()) return;
+    add_figures(line, kFigures);
+    if (line.under_way()) add_figures(line, kLiveFigures);
     for (const char* bus : {"a", "b"}) {
       add("bus_load_ratio",
           "Share of the bus's time in use: over the last second, or over a run that has ended.",

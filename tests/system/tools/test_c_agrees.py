@@ -110,7 +110,8 @@ def labelling(stream, signal):
         std::vector<uint8_t> data(8, 254 + host.life());
         data[0] -= {signal.get("when") == [0]:d};
         kestrel_unpack_{stream}(&s, data.data());
-        host.check(s.{signal["name"]} == KESTREL_LABEL_{stream.upper()}_{signal["name"].upper()}_TOP, "{stream}");
+        host.check(s.{signal["name"]} == KESTREL_LABEL_{stream.upper()}_{signal["name"].upper()}_TOP,
+                   "{stream}");
     }}"""
 
 

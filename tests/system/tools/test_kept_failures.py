@@ -1,0 +1,91 @@
+"""What failed, or was never tried, does not come to pass through a kill, a resume or a merge."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+from junitparser import JUnitXml
+from running import Running, await_under_way
+from runs import summary_of
+
+
+def test_junit_has_an_error_for_a_run_that_was_killed(kestrel, binary, six, tmp_path):
+    run = tmp_path / "run"
+    with Running(binary, ["run", six, "--duration", 3000, "--out", run], run, tmp_path / "log") as flight:
+        os.kill(await_under_way(binary, run), signal.SIGKILL)
+        flight.process.wait()
+    kestrel("check", run, "--junit", tmp_path / "run.xml", status=None)
+    (suite,) = JUnitXml.fromfile(str(tmp_path / "run.xml"))
+    results = {case.name: type(case.result[0]).__name__ for case in suite if case.result}
+    assert (results["finished"], results["not_judged"]) == ("Error", "Skipped")
+
+
+def test_status_shows_a_failure_after_its_bus_has_died_and_in_a_resume(
+    kestrel, binary, heater, environment, tmp_path
+):
+    fleet, shown = tmp_path / "fleet", []
+    for sound, more in (False, []), (True, ["--resume"]):
+        vehicle = heater(f"def on_view(self, view): self.node.check({sound}, 'too hot')")
+        words = ["fleet", vehicle, "--vehicles", 1, "--duration", 3000, "--out", fleet, *more]
+        with Running(binary, words, fleet, tmp_path / "log", environment) as flight:
+            bus = await_under_way(binary, fleet / "vehicle-001")
+            shown.append(
+                json.loads(kestrel("status", fleet / "vehicle-001", "--json").stdout)["program_failed"]
+            )
+            os.kill(bus, signal.SIGKILL)
+            flight.process.wait()
+        shown.append("PROGRAM FAILED" in kestrel("status", fleet).stdout)
+    assert shown == [True] * 4
+
+
+@pytest.mark.parametrize("shards, status", [("1211", 2), ("2111", 2), ("1212", 0), ("2121", 0), ("1221", 0)])
+def test_merge_refuses_a_shard_of_new_vehicles_that_is_behind(kestrel, root, tmp_path, shards, status):
+    fleet = (
+        "fleet",
+        root / "vehicles/nodes-3.toml",
+        "--duration",
+        0.1,
+        "--out",
+        tmp_path / "out",
+        "--vehicles",
+    )
+    kestrel(*fleet, 1)
+    for shard in shards:
+        kestrel(*fleet, 2, "--resume", "--shard", f"{shard}/2")
+    kestrel("merge", tmp_path / "out", status=status)
+
+
+@pytest.mark.parametrize("edited, status", [("unused.py", 0), ("law.py", 2), ("gains/__init__.py", 2)])
+def test_merge_goes_by_the_programs_and_their_modules_and_not_by_their_folders(
+    kestrel, heater, environment, tmp_path, tmp_path_factory, edited, status
+):
+    heater("pass", "import law")
+    (tmp_path / "gains").mkdir()
+    for name, text in ("law.py", "import gains"), ("gains/__init__.py", ""), ("unused.py", ""):
+        (tmp_path / name).write_text(text)
+    other = shutil.copytree(tmp_path, tmp_path_factory.mktemp("other") / "checkout")
+    (other / edited).write_text("GAIN = 2")
+    for shard, folder in enumerate([tmp_path, other], 1):
+        words = "campaign vehicle.toml --seeds 2 --duration 0.05 --no-random-faults --out out --shard".split()
+        kestrel(*words, f"{shard}/2", cwd=folder, env=environment)
+    kestrel("merge", tmp_path / "out", other / "out", status=status)
+
+
+@pytest.mark.parametrize("kills, failure", [(1, "program/exception"), (9, "simulator/untried")])
+def test_a_campaign_runs_again_what_was_killed_from_outside(
+    kestrel, heater, environment, tmp_path, kills, failure
+):
+    vehicle = heater(
+        f"""
+        def on_start(self): self.node.set_timer(50 * kestrel.MS)
+        def on_timer(self):
+            with open("tries", "a") as tries: tries.write("x")
+            if os.path.getsize("tries") <= {kills}: os.kill(os.getpid(), 9)
+            raise ValueError("too hot")
+        """
+    )
+    options = "--seeds 1 --duration 0.1 --no-random-faults --no-shrink --out out".split()
+    kestrel("campaign", vehicle, *options, cwd=tmp_path, env=environment, status=1)
+    assert list(summary_of(tmp_path / "out")["failures"]) == [failure]
