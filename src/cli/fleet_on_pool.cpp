@@ -45,6 +45,7 @@ pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send
 
 pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) {
   FleetKinds kinds;
+  std::map<int, std::function<void()>> starts;
   for (const pool::Json& plan : job.plan.at("kinds")) {
     FleetKind& kind = kinds[plan.at("item").get<int>()];
     kind.given = plan.at("given");
@@ -60,14 +61,20 @@ pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) 
     kind.options = kind.given.options(kind.job);
     kind.options.home = {job.plan.at("folder").get<std::string>(), programs};
     kind.options.provenance.inputs = inputs_in(plan.at("provenance"));
-    campaign::require_submitters_start(campaign::start_programs(kind.job, place.scratch), plan.at("start"));
+    starts[plan.at("item").get<int>()] = [flown = kind.job, place, expected = plan.at("start")] {
+      campaign::require_submitters_start(campaign::start_programs(flown, place.scratch), expected);
+    };
   }
+  for (const auto& [item, start] : starts) start();
   const fleet::pooled::Stamps resumed = job.plan.at("resumed");
-  const auto client = std::make_shared<pool::Client>(place.settings, std::chrono::minutes(1));
+  // It waits out any outage, as its worker does, which ends it if the job ends.
+  const auto connection = std::make_shared<pool::Connection>(
+      place.settings, pool::make_credentials(place.settings), pool::Clock::duration::max());
   return [=](const pool::Task& task) {
-    return fleet::pooled::fly_copy(client->connection(), place, task,
-                                   member_of(kinds, static_cast<int>(task.item)),
-                                   resumed.contains(task.item) ? resumed.at(task.item) : "");
+    const int item = static_cast<int>(task.item);
+    return fleet::pooled::fly_copy(*connection, place, task, member_of(kinds, item),
+                                   resumed.contains(task.item) ? resumed.at(task.item) : "",
+                                   starts.at(starts.contains(item) ? item : kEveryOther));
   };
 }
 

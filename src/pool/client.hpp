@@ -11,13 +11,17 @@ struct Order {
   std::uint64_t items = 0;  // in the whole job
   std::span<const std::uint64_t> wanted;
   std::function<std::string(std::uint64_t item)> name_of;  // for messages
-  // If it returns false, the item is run again.
+  // If it returns false, the item is run again. If it throws Unavailable, it is asked again later.
   std::function<bool(std::uint64_t item, const Json& result)> accept;
   int copies = 1;
   int standing = 0;                             // see Posting
   std::function<void(Store&)> restore_notes{};  // every few seconds, and before anything is queued
   std::function<void()> meanwhile{};
   std::function<Json(std::uint64_t item)> input_of{};  // for a job that may have had a head start
+  // Whether tasks may be under way that it would cost too much to end. The pool then never stops the job.
+  std::function<bool()> has_begun{};
+  bool again = false;                   // an earlier command may have queued them
+  std::filesystem::path file_copies{};  // see contents_of()
 };
 
 std::string id_of(Job job);

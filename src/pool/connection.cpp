@@ -1,5 +1,7 @@
 #include "pool/connection.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <csignal>
 #include <future>
@@ -8,6 +10,7 @@
 #include <utility>
 
 #include "pool/nats_library.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::pool {
 namespace {
@@ -200,17 +203,17 @@ Subscription Connection::listen(const std::string& subjects) {
   return Subscription(made);
 }
 
-bool Connection::has_stream(const StreamShape& stream) {
+void Connection::provide_stream(const StreamShape& stream, int replicas) {
   jsStreamInfo* info = nullptr;
-  const natsStatus status =
-      NATS(js_GetStreamInfo)(&info, live().streams.get(), stream.name, nullptr, nullptr);
-  if (status == NATS_NOT_FOUND) return false;
-  check_nats(status);
-  NATS(jsStreamInfo_Destroy)(info);
-  return true;
-}
-
-void Connection::add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept) {
+  if (const natsStatus status =
+          NATS(js_GetStreamInfo)(&info, live().streams.get(), stream.name, nullptr, nullptr);
+      status != NATS_NOT_FOUND) {
+    check_nats(status);
+    const Owned<jsStreamInfo> freed(info, NATS(jsStreamInfo_Destroy));
+    if (std::exchange(info->Config->MaxAge, 0) != 0)
+      check_nats(NATS(js_UpdateStream)(nullptr, live().streams.get(), info->Config, nullptr, nullptr));
+    return;
+  }
   const std::string padding = padding_subject(stream);
   std::array subjects{stream.subjects, padding.c_str()};
   jsStreamConfig config;
@@ -219,7 +222,6 @@ void Connection::add_stream(const StreamShape& stream, int replicas, std::chrono
   config.Subjects = subjects.data();
   config.SubjectsLen = subjects.size();
   config.MaxMsgsPerSubject = 1;
-  config.MaxAge = std::chrono::nanoseconds(longest_kept).count();
   config.Replicas = replicas;
   config.AllowDirect = true;
   check_nats(NATS(js_AddStream)(nullptr, live().streams.get(), &config, nullptr, nullptr));

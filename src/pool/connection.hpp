@@ -125,8 +125,8 @@ class Connection {
   std::string request(const std::string& subject, std::string_view text);
   Subscription listen(const std::string& subjects);
 
-  bool has_stream(const StreamShape& stream);
-  void add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept);
+  // Makes it if it is absent. Its messages never expire, even if an earlier release made it.
+  void provide_stream(const StreamShape& stream, int replicas);
   // Adds a message that means nothing, and gives its sequence number.
   std::uint64_t mark(const StreamShape& stream);
   // Has the stream's servers take a new snapshot, as they do after every 8 MiB. It is what they give a

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "pool/decoys.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -40,6 +41,11 @@ bool belongs_to_system(const fs::path& program) {
   return real.starts_with("/bin/") || (real.starts_with("/usr/") && !real.starts_with("/usr/local/"));
 }
 
+bool is_own_output(const fs::path& path) {
+  std::error_code no_file;
+  return fs::equivalent(path, "/dev/stdout", no_file) || fs::equivalent(path, "/dev/stderr", no_file);
+}
+
 // Adds its folders too, which may be empty. It follows links, but not in a circle.
 void add_folder(Paths& paths, const fs::path& folder, Paths above = {}) {
   if (paths.size() > kMostFiles || !above.insert(fs::canonical(folder)).second) return;
@@ -47,7 +53,8 @@ void add_folder(Paths& paths, const fs::path& folder, Paths above = {}) {
   for (const fs::path& path : fs::directory_iterator(folder)) {
     const std::string name = path.filename();
     // These change while the job runs, and would make the same command another job.
-    if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(path)) continue;
+    if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(path) || is_own_output(path))
+      continue;
     if (is_file(path)) paths.insert(path);
     if (std::error_code unreadable; fs::is_directory(path, unreadable)) add_folder(paths, path, above);
   }
@@ -85,8 +92,8 @@ std::string sha256_of(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-std::string contents_of(const File& file) {
-  std::string bytes = read_bytes(file.path);
+std::string contents_of(const File& file, const fs::path& copies) {
+  std::string bytes = read_bytes(copies.empty() ? fs::path(file.path) : copies / file.sha256);
   if (sha256_of(bytes) != file.sha256)
     throw InputError(fmt::format("{} changed before the pool had it; run the command again", file.path));
   return bytes;
@@ -145,6 +152,7 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
       so_far /= step;
     }
   }
+  job.unsent = unsent_files(job);
 }
 
 std::string file_left_behind(const Job& job, const std::string& failure) {

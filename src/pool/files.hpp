@@ -9,8 +9,9 @@
 namespace kestrel::pool {
 
 std::string sha256_of(std::string_view bytes);
-// Throws InputError if it has changed since it was added to the job.
-std::string contents_of(const File& file);
+// Throws InputError if it has changed since it was added to the job. `copies` is a folder that has it by its
+// hash.
+std::string contents_of(const File& file, const std::filesystem::path& copies = {});
 
 // Adds the programs, the arguments that name files, the modules beside Python scripts, and the files and
 // folders in `more`. The system's own programs, such as interpreters, stay behind. Throws InputError.

@@ -9,6 +9,7 @@
 
 #include "os/file_lock.hpp"
 #include "pool/elections.hpp"
+#include "pool/fitness.hpp"
 #include "pool/health.hpp"
 #include "pool/server.hpp"
 #include "pool/worker.hpp"

@@ -13,7 +13,7 @@ std::string refusal_of(const Heartbeat& machine, const Posting& posting) {
     return fmt::format("it has another build of kestrel ({}, {:.8}, where the job needs {:.8})",
                        machine.version, machine.build, posting.build);
   const auto refusal = machine.refusals.find(posting.queue);
-  return refusal == machine.refusals.end() ? machine.trouble : refusal->second;
+  return !machine.trouble.empty() || refusal == machine.refusals.end() ? machine.trouble : refusal->second;
 }
 
 Roster::Roster(Connection& connection) : heard_(connection.listen("heartbeat")) {}
@@ -22,7 +22,7 @@ std::vector<Heartbeat> Roster::machines() {
   const Clock::time_point now = Clock::now();
   while (const std::optional<Message> message = heard_.next({})) {
     if (const auto heartbeat = parse_as<Heartbeat>(message->text()))
-      latest_[heartbeat->name] = {*heartbeat, now};
+      latest_[heartbeat->name + heartbeat->id] = {*heartbeat, now};
   }
   std::erase_if(latest_, [&](const auto& entry) { return now - entry.second.second > 5 * kHeartbeatPeriod; });
   std::vector<Heartbeat> all;

@@ -9,7 +9,8 @@ namespace kestrel::pool {
 inline constexpr std::chrono::seconds kHeartbeatPeriod{1};
 
 struct Heartbeat {
-  std::string name;  // HOST:FOLDER
+  std::string name;  // HOST:FOLDER, which two containers may share
+  std::string id;    // of the worker's process
   std::string version;
   std::string build;
   int cores = 0;
@@ -21,8 +22,8 @@ struct Heartbeat {
   std::uint64_t finished = 0;
   double busy_s = 0;  // summed over its cores
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, name, version, build, cores, trouble, tasks, refusals, running,
-                                   standing, finished, busy_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, name, id, version, build, cores, trouble, tasks,
+                                                refusals, running, standing, finished, busy_s)
 
 void send_heartbeat(Connection& connection, const Heartbeat& heartbeat);
 

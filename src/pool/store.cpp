@@ -11,8 +11,6 @@ constexpr StreamShape kJobs{"JOBS", "jobs.*"};
 constexpr StreamShape kWork{"WORK", "work.>"};
 constexpr StreamShape kKept{"KEPT", "kept.>"};
 constexpr std::array kStreams{kKept, kWork, kJobs};
-// For a job whose submitter never comes back.
-constexpr std::chrono::days kLongestKept{7};
 constexpr std::size_t kPartBytes = 256 << 10;
 // Messages that are sent before an answer is waited for.
 constexpr std::size_t kWindow = 256;
@@ -38,6 +36,10 @@ std::string task_subject(const Posting& posting, const auto& item) {
   return fmt::format("work.{}.{}.{}", posting.id, posting.queue, item);
 }
 
+bool is_result(const Stored& outcome) {
+  return !parse_as<Outcome>(outcome.text).value_or(Outcome{}).result.is_null();
+}
+
 }  // namespace
 
 bool is_name(std::string_view text) {
@@ -47,9 +49,7 @@ bool is_name(std::string_view text) {
 
 void Store::create_if_absent(int replicas) {
   // The jobs come last, so whoever can read them finds the rest.
-  for (const StreamShape& stream : kStreams) {
-    if (!engine_.has_stream(stream)) engine_.add_stream(stream, replicas, kLongestKept);
-  }
+  for (const StreamShape& stream : kStreams) engine_.provide_stream(stream, replicas);
 }
 
 Marks Store::mark_streams() {
@@ -85,6 +85,10 @@ std::optional<Posting> Store::posting(const std::string& job) {
 
 void Store::post(const Posting& posting) { engine_.put("jobs." + posting.id, text_of(posting)); }
 
+void Store::post_if_absent(const Posting& posting) {
+  engine_.replace("jobs." + posting.id, {text_of(posting)});
+}
+
 void Store::stop(Posting posting, const std::string& why) {
   posting.stopped = why;
   post(posting);
@@ -92,7 +96,7 @@ void Store::stop(Posting posting, const std::string& why) {
 }
 
 void Store::remove(const Posting& posting) {
-  engine_.purge(kKept, fmt::format("kept.{}.>", posting.id));
+  forget(posting.id);
   engine_.put(removal_subject(posting), "yes");
   engine_.purge(kJobs, "jobs." + posting.id);
   if (!posting.queue.empty()) close_queue(posting);
@@ -100,6 +104,13 @@ void Store::remove(const Posting& posting) {
 
 bool Store::was_removed(const Posting& posting) {
   return engine_.get(kKept, removal_subject(posting)).sequence != 0;
+}
+
+std::set<std::string> Store::removed_jobs() {
+  std::set<std::string> jobs;
+  for (const std::string& subject : engine_.list(kKept, "kept.*.removed"))
+    jobs.insert(subject.substr(0, subject.rfind('.')).substr(subject.find('.') + 1));
+  return jobs;
 }
 
 void Store::put_files(const std::string& job, std::span<const File> files,
@@ -128,10 +139,13 @@ std::string Store::get_file(const std::string& job, const File& file,
   return bytes;
 }
 
-void Store::undo_removal(const Posting& posting) { engine_.purge(kKept, removal_subject(posting)); }
+void Store::undo_removal(const Posting& posting) {
+  engine_.purge(kKept, note_subject(posting.id, kWantedNote));
+  engine_.purge(kKept, removal_subject(posting));
+}
 
 void Store::open_queue(const Posting& posting) {
-  engine_.add_consumer(kWork, posting.queue, task_subject(posting, "*"), kLease, kLongestKept);
+  engine_.add_consumer(kWork, posting.queue, task_subject(posting, "*"), kLease, kLongestUnused);
 }
 
 void Store::enqueue(const Posting& posting, std::span<const Task> tasks) {
@@ -159,6 +173,15 @@ Puller Store::tasks_of(const Posting& posting) { return {engine_, kWork, posting
 
 void Store::put_outcome(const std::string& job, const Outcome& outcome) {
   engine_.put(outcome_subject(job, outcome.item), text_of(outcome));
+}
+
+void Store::offer_outcome(const std::string& job, const Outcome& outcome) {
+  amend(outcome_subject(job, outcome.item),
+        [&](const Stored& held) { return is_result(held) ? held.text : text_of(outcome); });
+}
+
+bool Store::has_result(const std::string& job, std::uint64_t item) {
+  return is_result(engine_.get(kKept, outcome_subject(job, item)));
 }
 
 bool Store::has_outcome(const std::string& job, std::uint64_t item) {
@@ -208,8 +231,32 @@ Tries Store::tries(const std::string& job, std::uint64_t item) {
   return parse_as<Tries>(engine_.get(kKept, tries_subject(job, item)).text).value_or(Tries{});
 }
 
-void Store::put_tries(const std::string& job, std::uint64_t item, const Tries& tries) {
-  engine_.put(tries_subject(job, item), text_of(tries));
+void Store::note_try(const std::string& job, std::uint64_t item, const std::string& worker,
+                     const std::optional<Try>& latest) {
+  amend(tries_subject(job, item), [&](const Stored& held) {
+    Tries tries = parse_as<Tries>(held.text).value_or(Tries{});
+    std::erase_if(tries, [&](const Try& one) { return one.worker == worker; });
+    if (latest) tries.push_back(*latest);
+    return text_of(tries);
+  });
+}
+
+void Store::clear_tries(const std::string& job, std::uint64_t item) {
+  engine_.put(tries_subject(job, item), text_of(Tries{}));
+}
+
+void Store::amend(const std::string& subject, const Amendment& amended) {
+  constexpr int kMostRaces = 10;
+  for (int race = 0; race < kMostRaces; ++race) {
+    const Stored held = engine_.get(kKept, subject);
+    const std::string text = amended(held);
+    if (text == held.text || engine_.replace(subject, {text, held.sequence})) return;
+  }
+  throw Unavailable("the pool's servers keep turning a change down");
+}
+
+void Store::amend_note(const std::string& job, const std::string& name, const Amendment& amended) {
+  amend(note_subject(job, name), amended);
 }
 
 Stored Store::note(const std::string& job, const std::string& name) {
@@ -228,5 +275,7 @@ std::optional<std::uint64_t> Store::replace_note(const std::string& job, const s
 void Store::forget(const std::string& job, std::uint64_t item) {
   engine_.purge(kKept, fmt::format("kept.{}.*.{}", job, item));
 }
+
+void Store::forget(const std::string& job) { engine_.purge(kKept, fmt::format("kept.{}.>", job)); }
 
 }  // namespace kestrel::pool

@@ -7,6 +7,8 @@
 #include <deque>
 #include <thread>
 
+#include "pool/expiry.hpp"
+#include "pool/fitness.hpp"
 #include "pool/job_copy.hpp"
 #include "pool/roster.hpp"
 #include "pool/shelf.hpp"
@@ -28,20 +30,25 @@ constexpr auto kLongestWaitForCore = 3s;
 constexpr auto kEmptyQueuePause = 200ms;
 // For each core. Taking standing tasks at this pace spreads them over the machines by their cores.
 constexpr auto kStandingPause = 600ms;
-constexpr auto kLongestForgotten = 1h;
-constexpr std::uintmax_t kLeastFreeBytes = 256 << 20;
+// A machine tries a job again that it could not run, and waits twice as long after each failure in a row.
+constexpr std::chrono::seconds kShortestRefusal = 2s;
+constexpr std::chrono::seconds kLongestRefusal = 64s;
+constexpr auto kDiskLookPeriod = 100ms;
+constexpr auto kLongestDiskWait = 120s;
 
 // The worker lets go of a task, through no fault of the task's.
 struct LetGo {};
 
 struct Assignment {
   Assignment(Store store, const Posting& latest, const Workplace& place)
-      : posting(latest), copy(store, latest, place) {}
+      : posting(latest), copy(store, place) {}
 
   Posting posting;
   JobCopy copy;
   bool withdrawn = false;
-  std::string refusal;
+  std::string refusal;  // until its programs start here again. It ends no task that is under way.
+  Clock::time_point refused_until{};
+  std::chrono::seconds next_refusal = kShortestRefusal;
   int lanes = 0;
   std::optional<std::chrono::duration<double>> usual_length;  // of its latest tasks
   bool was_empty = true;
@@ -66,6 +73,7 @@ class Worker {
         stopping_(stopping),
         cores_{options.cores} {
     heartbeat_.name = fmt::format("{}:{}", host_name(), options.folder.string());
+    heartbeat_.id = unique_name();
     heartbeat_.version = provenance::version();
     heartbeat_.build = shard::this_program();
     heartbeat_.cores = options.cores;
@@ -81,13 +89,15 @@ class Worker {
     std::vector<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
     threads.emplace_back([this] { store_outcomes(); });
+    threads.emplace_back([this] { probe_disk(); });
     threads.emplace_back([this] {
       ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder, {kShelf, "jobs"}, options_.inspect);
       while (!stopping_) keeper.answer_one(200ms);
     });
     int lanes = 0;
     bool was_connected = true;
-    for (Clock::time_point due; !stopping_; std::this_thread::sleep_for(100ms)) {
+    for (Clock::time_point due; !stopping_; std::this_thread::sleep_for(kDiskLookPeriod)) {
+      ++looks_since_probe_;
       check_disk();
       for (; lanes < 2 * options_.cores + standing_lanes_; ++lanes)
         threads.emplace_back([this] { run_lane(); });
@@ -110,46 +120,62 @@ class Worker {
     for (const auto& [id, job] : jobs_) {
       if (job->posting.standing != 0 && now.tasks.contains(id))
         now.standing += static_cast<int>(now.tasks[id].size());
-      if (!job->refusal.empty()) now.refusals[job->posting.queue] = job->refusal;
+      if (!job->refusal.empty() && !job->copy.is_at_work()) now.refusals[job->posting.queue] = job->refusal;
     }
     return now;
   }
 
   // A run that cannot write would be reported as a failure of the vehicle, so none may come near to that.
   void check_disk() {
-    const std::string trouble =
-        is_nearly_full(options_.folder)
-            ? fmt::format("its disk is full: under {} MiB is free", kLeastFreeBytes >> 20)
-            : "";
+    const bool hung = looks_since_probe_ > kLongestDiskWait / kDiskLookPeriod;
+    const bool full = !hung && is_nearly_full(options_.folder);
     const std::lock_guard lock(mutex_);
+    disk_has_failed_ = hung || full;
+    const std::string trouble = hung ? "its disk does not answer" : full ? kDiskIsFull : trouble_writing_;
     if (std::exchange(heartbeat_.trouble, trouble) != trouble)
       fmt::print(stderr, "{}: {}\n", options_.folder.string(),
-                 trouble.empty() ? "its disk has room again" : trouble);
+                 trouble.empty() ? "its disk can be used again" : trouble);
+  }
+
+  // In a thread of its own, since it may never return.
+  void probe_disk() {
+    for (; !stopping_; std::this_thread::sleep_for(500ms)) {
+      std::string trouble = trouble_writing(options_.folder);
+      looks_since_probe_ = 0;
+      const std::lock_guard lock(mutex_);
+      trouble_writing_ = std::move(trouble);
+    }
   }
 
   void follow_postings() {
+    Expiry expiry(store_);
     Subscription changes = store_.new_postings();
     for (ShelfSweeper sweeper(store_, options_.folder); !stopping_;) {
       if (options_.replicas != 0) attempt([&] { store_.create_if_absent(options_.replicas); });
-      const bool answered = attempt([&] { adopt(with_forgotten(store_.postings())); });
-      if (answered) attempt([&] { sweeper.sweep(); });
+      std::vector<Posting> postings;
+      const bool answered = attempt([&] { adopt(postings = with_forgotten(store_.postings())); });
+      if (answered)
+        attempt([&] {
+          sweeper.offer_outcomes(postings);
+          sweeper.sweep();
+          if (options_.replicas != 0) expiry.sweep();
+        });
       changes.next(answered ? 1000ms : 200ms);
     }
   }
 
-  // A task may have run for days, and its submitter will post the job again.
+  // A task may have run for weeks, so its job is posted again if the engine loses it. It can then be
+  // cancelled too.
   std::vector<Posting> with_forgotten(std::vector<Posting> postings) {
-    const Clock::time_point now = Clock::now();
-    for (const Posting& posting : postings) last_posted_[posting.id] = {posting, now};
     const Heartbeat own = heartbeat();
-    std::erase_if(last_posted_, [&](const auto& one) {
-      const auto& [posting, seen] = one.second;
-      return seen != now && (!own.tasks.contains(posting.id) || now - seen > kLongestForgotten ||
-                             store_.was_removed(posting));
-    });
-    postings.clear();
-    for (const auto& [id, one] : last_posted_) postings.push_back(one.first);
-    return postings;
+    for (const Posting& known : last_posted_) {
+      if (std::ranges::count(postings, known.id, &Posting::id) != 0 || !own.tasks.contains(known.id) ||
+          store_.was_removed(known))
+        continue;
+      store_.post_if_absent(known);
+      postings.push_back(known);
+    }
+    return last_posted_ = postings;
   }
 
   void adopt(const std::vector<Posting>& postings) {
@@ -164,8 +190,11 @@ class Worker {
       if (known && job->posting.queue == posting.queue) continue;
       job->posting = posting;
       job->refusal.clear();
+      job->refused_until = {};
       if (!known) fmt::print(stderr, "job {}: {}\n", posting.id, posting.title);
-      if (posting.build != heartbeat_.build) refuse(*job, refusal_of(heartbeat_, posting));
+      if (posting.build == heartbeat_.build) continue;
+      refuse(*job, refusal_of(heartbeat_, posting));
+      job->refused_until = Clock::time_point::max();
     }
     for (const auto& [id, job] : before) job->withdrawn = true;
     changed_.notify_one();
@@ -173,12 +202,15 @@ class Worker {
 
   [[nodiscard]] Workplace place_for(const Posting& posting) const {
     const fs::path folder = options_.folder / "jobs" / unique_name();
-    return {posting.id, heartbeat_.name, options_.folder, folder / "files", folder / "scratch"};
+    return {posting.id, heartbeat_.name, heartbeat_.id, options_.folder, folder / "files"};
   }
 
   static void refuse(Assignment& job, const std::string& why) {
     if (std::exchange(job.refusal, why).empty())
       fmt::print(stderr, "job {} cannot run on this machine: {}\n", job.posting.id, why);
+    if (Clock::now() < job.refused_until) return;
+    job.refused_until = Clock::now() + job.next_refusal;
+    job.next_refusal = std::min(2 * job.next_refusal, kLongestRefusal);
   }
 
   void run_lane() {
@@ -252,7 +284,7 @@ class Worker {
     std::unique_lock lock(mutex_);
     const bool wanted = jobs_.contains(oldest.job);
     lock.unlock();
-    if (wanted && !attempt([&] { store_.put_outcome(oldest.job, oldest.outcome); })) return false;
+    if (wanted && !attempt([&] { store_.offer_outcome(oldest.job, oldest.outcome); })) return false;
     connection_.acknowledge(oldest.task);
     lock.lock();
     unstored_.pop_front();
@@ -278,7 +310,7 @@ class Worker {
     double soon_free = 0;
     for (const auto& [id, job] : jobs_) {
       if (job->usual_length) soon_free += std::min(job->lanes, options_.cores) * (kLead / *job->usual_length);
-      const bool ready = job->refusal.empty() && Clock::now() >= job->next_fetch;
+      const bool ready = Clock::now() >= std::max(job->next_fetch, job->refused_until);
       if (ready && job->lanes < job->posting.standing) return job;
       if (ready && job->posting.standing == 0 &&
           (!best || std::tie(job->lanes, job->next_fetch) < std::tie(best->lanes, best->next_fetch)))
@@ -291,9 +323,10 @@ class Worker {
     const std::string& id = posting.id;
     Clock::time_point renewed = Clock::now();
     const std::function<void()> keep_lease = [&] {
-      if (const std::lock_guard lock(mutex_);
-          stopping_ || job.withdrawn || !job.refusal.empty() || !heartbeat_.trouble.empty())
-        throw LetGo();
+      std::unique_lock lock(mutex_);
+      if (stopping_ || job.withdrawn) throw LetGo();
+      if (disk_has_failed_) throw Refused(heartbeat_.trouble);
+      lock.unlock();
       if (Clock::now() - renewed < kHeartbeatPeriod) return;
       renewed = Clock::now();
       connection_.renew(message);
@@ -301,13 +334,11 @@ class Worker {
     const auto persist = [&](const auto& call) {
       for (; !attempt(call); std::this_thread::sleep_for(100ms)) keep_lease();
     };
-    std::optional<Tries> earlier;  // once this try has been noted after them
-    const auto note_try = [&](const std::string& cause) {
-      Tries tries = earlier.value();
-      if (!cause.empty()) tries.push_back(fmt::format("{}: {}", heartbeat_.name, cause));
-      store_.put_tries(id, task.item, tries);
+    bool noted = false;  // this try, among the task's
+    std::optional<Try> failure;
+    const auto note_end = [&] {
+      if (noted) store_.note_try(id, task.item, heartbeat_.id, failure);
     };
-    std::string failure;
     try {
       Outcome outcome{task.item, {}};
       std::optional<Turn> alone;
@@ -317,39 +348,69 @@ class Worker {
       if (task.again) persist([&] { finished = is_finished(id, task.item); });
       if (finished.has_value()) {
         if (*finished) return connection_.acknowledge(message);
-        persist([&] { outcome.tries = store_.tries(id, task.item); });
+        persist([&] { outcome.tries = failed_tries(id, task.item); });
         if (outcome.tries.size() < kMostRetries) {
           // A task that kills its worker must not take the same others with it each time.
           if (!outcome.tries.empty() && posting.standing == 0) alone.emplace(suspects_, keep_lease);
-          earlier = std::exchange(outcome.tries, {});
-          persist([&] { note_try("the worker died or was cut off"); });
+          outcome.tries.clear();
+          noted = true;
+          persist([&] {
+            store_.note_try(id, task.item, heartbeat_.id, try_under_way(heartbeat_.name, heartbeat_.id));
+          });
         }
       }
       if (outcome.tries.empty()) {
-        outcome.result = posting.standing != 0 ? job.copy.perform(task, keep_lease)
-                                               : perform_on_a_core(job, task, keep_lease);
-        if (outcome.result.is_null()) return earlier ? persist([&] { note_try(""); }) : void();
+        outcome.result = posting.standing != 0 ? perform(job, posting, task, keep_lease)
+                                               : perform_on_a_core(job, posting, task, keep_lease);
+        if (outcome.result.is_null()) return persist(note_end);
         ++finished_;
       }
-      if (attempt([&] { store_.put_outcome(id, outcome); })) return connection_.acknowledge(message);
+      if (attempt([&] { task.again ? store_.offer_outcome(id, outcome) : store_.put_outcome(id, outcome); }))
+        return connection_.acknowledge(message);
       const std::lock_guard lock(mutex_);
       heartbeat_.tasks[id].insert(task.item);
       return unstored_.push_back({id, std::move(outcome), message});
     } catch (const RunnerFailed& error) {
-      failure = error.what();
-      fmt::print(stderr, "job {}, task {}: {}\n", id, task.item, failure);
+      failure = {fmt::format("{}: {}", heartbeat_.name, error.what())};
+      fmt::print(stderr, "job {}, task {}: {}\n", id, task.item, error.what());
     } catch (const Refused& error) {
+      job.copy.clear_if_unused();
       const std::lock_guard lock(mutex_);
       refuse(job, error.what());
     } catch (const Unavailable&) {
       std::this_thread::sleep_for(kEmptyQueuePause);
     } catch (const LetGo&) {
     }
-    if (earlier) attempt([&] { note_try(failure); });
+    attempt(note_end);
     connection_.give_back(message);
   }
 
-  Json perform_on_a_core(Assignment& job, const Task& task, const std::function<void()>& keep_lease) {
+  // Before a task is given up, the tries of workers that are still heard are left out.
+  Tries failed_tries(const std::string& job, std::uint64_t item) {
+    Tries tries = store_.tries(job, item);
+    if (tries.size() < kMostRetries) return tries;
+    Roster roster(connection_);
+    std::this_thread::sleep_for(2 * kHeartbeatPeriod);
+    tries = store_.tries(job, item);
+    for (const Heartbeat& machine : roster.machines())
+      std::erase_if(tries, [&](const Try& one) { return one.worker == machine.id; });
+    return tries;
+  }
+
+  Json perform(Assignment& job, const Posting& posting, const Task& task,
+               const std::function<void()>& meanwhile) {
+    const auto on_start = [&] {
+      const std::lock_guard lock(mutex_);
+      if (Clock::now() >= job.refused_until) job.refusal.clear();
+    };
+    Json result = job.copy.perform(posting, task, on_start, meanwhile);
+    const std::lock_guard lock(mutex_);
+    if (!result.is_null()) job.next_refusal = kShortestRefusal;
+    return result;
+  }
+
+  Json perform_on_a_core(Assignment& job, const Posting& posting, const Task& task,
+                         const std::function<void()>& keep_lease) {
     const Clock::time_point fetched = Clock::now();
     const Turn core(cores_, [&] {
       keep_lease();
@@ -358,7 +419,7 @@ class Worker {
       job.usual_length.reset();
       throw LetGo();
     });
-    Json result = job.copy.perform(task, [&] {
+    Json result = perform(job, posting, task, [&] {
       check_disk();
       keep_lease();
     });
@@ -374,11 +435,14 @@ class Worker {
   Turn::Limit cores_;
   Turn::Limit suspects_;
   std::atomic<std::uint64_t> finished_ = 0;
-  std::map<std::string, std::pair<Posting, Clock::time_point>> last_posted_;  // by job, for one thread
+  std::atomic<int> looks_since_probe_ = 0;
+  std::vector<Posting> last_posted_;  // for one thread
 
   std::mutex mutex_;  // for the rest, and for each Assignment but its copy
   std::condition_variable changed_;
   Heartbeat heartbeat_;
+  std::string trouble_writing_;
+  bool disk_has_failed_ = false;  // so that the tasks under way are handed back
   std::map<std::string, std::shared_ptr<Assignment>> jobs_;
   std::deque<Unstored> unstored_;
   std::atomic<int> busy_lanes_ = 0;
@@ -386,12 +450,6 @@ class Worker {
 };
 
 }  // namespace
-
-bool is_nearly_full(const fs::path& folder) {
-  std::error_code gone;
-  const fs::space_info space = fs::space(folder, gone);
-  return gone || space.available < kLeastFreeBytes;
-}
 
 void work(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping) {
   Worker(connection, options, stopping).run();

@@ -15,9 +15,6 @@ struct WorkerOptions {
   int replicas = 0;  // if it is this machine that creates the streams: the number of servers
 };
 
-// Whether the disk has so little room left that a run might fail for want of it.
-bool is_nearly_full(const std::filesystem::path& folder);
-
 // Until `stopping` is set. It then gives its tasks back.
 void work(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping);
 

@@ -4,13 +4,11 @@
 #include <thread>
 
 #include "fleet/injection.hpp"
+#include "fleet/pooled/escort.hpp"
 #include "fleet/pooled/resume.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
-#include "store/earlier_runs.hpp"
-#include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
-#include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet::pooled {
 
@@ -18,6 +16,39 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using pool::Clock;
 using vehicle::InputError;
+
+namespace {
+
+constexpr const char* kInjectedElsewhere = "it takes injections from another copy of this folder";
+
+void take_over_journal(std::uint64_t item, OpenLogbook& logbook, const Journal& theirs) {
+  const std::size_t known = logbook.journal.size();
+  if (!logbook.reconcile(theirs))
+    throw InputError(
+        fmt::format("{} has had other injections, from another copy of this folder", folder_name(item)));
+  if (logbook.journal.size() != known) logbook.save();
+}
+
+// `failure` begins with the verdict of an earlier line, which may be of another flight.
+void keep_failed(Line& line, const std::string& failure) {
+  if (failure.empty() || line.failed()) return;
+  const std::string verdict = failure.substr(0, failure.find("PROGRAM FAILED"));
+  line.program_failed = verdict != failure;
+  for (const std::string_view promise : verify::kPromiseNames) {
+    if (verdict.find(promise) != std::string::npos) line.broken.emplace_back(promise);
+  }
+  line.troubles.push_back("earlier " + failure);
+}
+
+}  // namespace
+
+void share_journal(pool::Store store, const std::string& job, std::uint64_t item, const Journal& journal) {
+  store.amend_note(job, journal_note(item), [&](const pool::Stored& held) {
+    return begins_with(journal, pool::parse_as<Journal>(held.text).value_or(Journal{}))
+               ? pool::text_of(journal)
+               : held.text;
+  });
+}
 
 Control::Control(fs::path folder, std::shared_ptr<pool::Client> client)
     : folder_(std::move(folder)),
@@ -40,14 +71,35 @@ std::vector<Beacon> Control::copies_of(std::uint64_t item) {
   for (const auto& [id, one] : heard_[item]) copies.push_back(one.first);
   std::ranges::sort(copies, std::greater{},
                     [](const Beacon& one) { return std::pair(one.owner, one.line.time_s); });
+  for (const Beacon& copy : copies) save_failure(item, copy.deed.checkpoint.failure);
   return copies;
 }
 
 // Before it is shown, since the engine may forget it.
 void Control::save_failure(std::uint64_t item, const std::string& failure) {
-  if (failure.empty() || !failures_saved_.insert(item).second || !is_on_pool(folder_)) return;
+  if (!failures_.contains(item)) failures_[item] = read_logbook(folder_, item).failure;
+  if (failure.empty() || !failures_[item].empty() || !is_on_pool(folder_)) return;
   OpenLogbook logbook(folder_, item);
-  if (std::exchange(logbook.failure, failure).empty()) logbook.save();
+  if (logbook.failure.empty()) logbook.failure = failure;
+  logbook.save();
+  failures_[item] = logbook.failure;
+}
+
+std::optional<Landing> Control::landing_in(const pool::Outcome& outcome) {
+  if (outcome.result.is_null()) return std::nullopt;
+  const Landing landing = outcome.result;
+  save_failure(outcome.item, landing.last.failure);
+  const bool counts =
+      !landing.lost.empty() || begins_with(landing.journal, read_logbook(folder_, outcome.item).journal);
+  return counts ? std::optional(landing) : std::nullopt;
+}
+
+std::optional<Landing> Control::uncollected_landing(std::uint64_t item) {
+  std::optional<Landing> landing;
+  pool::Store(client_->connection()).read_outcomes(charter_.job, {&item, 1}, [&](std::string_view text) {
+    landing = landing_in(Json::parse(text));
+  });
+  return landing;
 }
 
 std::map<std::uint64_t, Line> Control::in_flight() {
@@ -60,9 +112,7 @@ std::map<std::uint64_t, Line> Control::in_flight() {
     line.machine = copies[0].folder.machine;
     if (!copies[0].owner && line.under_way())
       line.troubles = {copies[0].caught_up ? "taking over" : "being replayed"};
-    const std::string& failure = copies[0].deed.checkpoint.failure;
-    save_failure(item, failure);
-    if (!failure.empty() && !line.failed()) line.troubles.push_back("earlier " + failure);
+    keep_failed(line, failures_[item]);
     if (!charter_.standby) continue;
     if (copies.size() > 1 && copies[1].diverged) {
       line.troubles.emplace_back("its standby gave another history");
@@ -85,7 +135,9 @@ std::vector<Line> Control::call_roll() {
   const std::map<std::uint64_t, Line> flying = in_flight();
   std::vector<Line> lines;
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
-    const std::optional<Landing> landing = read_logbook(folder_, item).landing;
+    const Logbook logbook = read_logbook(folder_, item);
+    const std::optional<Landing>& landing = logbook.landing;
+    failures_[item] = landing ? landing->last.failure : logbook.failure;
     if (!landing) {
       lines.push_back(flying.contains(item) ? flying.at(item) : Line{item, unheard});
     } else if (landing->lost.empty()) {
@@ -102,13 +154,14 @@ std::vector<Line> Control::call_roll() {
     std::erase_if(items, [&](std::uint64_t item) { return lines.at(item).state != State::waiting; });
     store.read_outcomes(charter_.job, items, [&](std::string_view text) {
       const pool::Outcome outcome = Json::parse(text);
-      const bool whole = outcome.result.contains("summary") && !outcome.result["summary"].is_null();
-      if (whole && outcome.result["injections"] == read_logbook(folder_, outcome.item).journal.size())
-        save_failure(outcome.item, outcome.result.get<Landing>().last.failure);
-      lines.at(outcome.item) = whole ? finished_line(outcome.item, outcome.result["summary"])
-                                     : Line{outcome.item, State::no_result};
+      if (const std::optional<Landing> landing = landing_in(outcome); landing && landing->lost.empty()) {
+        lines.at(outcome.item) = finished_line(outcome.item, landing->summary);
+      } else if (landing || outcome.result.is_null()) {
+        lines.at(outcome.item).state = State::no_result;
+      }
     });
   });
+  for (Line& line : lines) keep_failed(line, failures_[line.item]);
   return lines;
 }
 
@@ -142,8 +195,12 @@ std::string Control::inject(std::uint64_t item, const std::string& fault) const 
         throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
       const std::optional<Answer> held = ask_owner(item, {logbook.journal, fault});
       if (!held) throw pool::Unavailable("it is cut off or being replayed, or the pool has no quorum");
+      if (!held->journal.empty()) {
+        take_over_journal(item, logbook, held->journal);
+        throw pool::Unavailable(kInjectedElsewhere);
+      }
       if (held->refused) throw InputError(fmt::format("{}: {}", folder_name(item), held->text));
-      return add_to_journal(item, logbook, {held->at_ns, fault});
+      return add_to_journal(item, logbook, {held->at_ns, fault, held->digest});
     });
   } catch (const pool::Unavailable& error) {
     throw InputError(fmt::format("{} was not {}: {}", folder_name(item),
@@ -161,10 +218,15 @@ std::string Control::add_to_journal(std::uint64_t item, OpenLogbook& logbook,
   pool::attempt([&] {
     pool::insist(pool::kLongestElection, [&] {
       if (!applied) applied = ask_owner(item, {logbook.journal});
-      pool::Store(client_->connection())
-          .put_note(charter_.job, journal_note(item), pool::text_of(logbook.journal));
+      if (!applied || applied->journal.empty())
+        share_journal(pool::Store(client_->connection()), charter_.job, item, logbook.journal);
     });
   });
+  if (applied && !applied->journal.empty()) {
+    logbook.journal.pop_back();
+    take_over_journal(item, logbook, applied->journal);
+    if (std::ranges::count(logbook.journal, injection) == 0) throw pool::Unavailable(kInjectedElsewhere);
+  }
   if (applied) return applied->text;
   return fmt::format("journalled at {:.3f} s; its machine did not answer, so a replay may have to apply it",
                      Seconds(Nanos{injection.at_ns}).count());
@@ -211,23 +273,17 @@ std::optional<Control::Settled> Control::settled_part(std::uint64_t item) {
   std::optional<Settled> furthest;
   for (const Beacon& copy : copies) {
     const Checkpoint& reached = copy.deed.checkpoint;
-    const bool missed_one = reached.injections < logbook.journal.size() &&
-                            logbook.journal[reached.injections].at_ns < reached.at_ns;
     const Nanos to{reached.vehicle_ns};
-    if (copy.owner && copy.line.under_way() && !missed_one && (!furthest || to > furthest->to))
+    if (copy.owner && copy.line.under_way() && !reached.has_missed_one_of(logbook.journal) &&
+        (!furthest || to > furthest->to))
       furthest = {copy.folder, to};
   }
   if (furthest) return furthest;
   pool::Store store(client_->connection());
-  store.read_outcomes(charter_.job, {&item, 1}, [&](std::string_view text) {
-    const Json result = Json::parse(text).at("result");
-    if (result.is_null()) return;
-    if (const Landing landing = result; !landing.lost.empty() || landing.injections == logbook.journal.size())
-      furthest = whole(landing);
-  });
-  if (const auto posting = store.posting(charter_.job); !furthest && posting && !posting->stopped.empty())
+  if (const std::optional<Landing> landing = uncollected_landing(item)) return whole(*landing);
+  if (const auto posting = store.posting(charter_.job); posting && !posting->stopped.empty())
     throw InputError(fmt::format("job {} was {}", charter_.job, posting->stopped));
-  return furthest;
+  return std::nullopt;
 }
 
 std::string Control::inspect(const pool::RemoteFolder& folder, const std::string& question) const {
@@ -241,38 +297,11 @@ std::string Control::inspect(const pool::RemoteFolder& folder, const std::string
 // The record comes first. The disks of a flying vehicle then hold at least what it says that they do.
 void Control::copy_run(const pool::RemoteFolder& from, const fs::path& to) const {
   fs::remove_all(to);
-  pool::fetch_file(client_->connection(), from, std::string(record::kRecordFile), to);
-  for (const auto& [file, bytes] : pool::list_files(client_->connection(), from)) {
+  pool::fetch_file(client_->connection(), from, std::string(record::kRecordFile), 0, to);
+  for (const auto& [file, listed] : pool::list_files(client_->connection(), from)) {
     if (file != record::kRecordFile && file != "pids.json" && file != "pids.json.new")
-      pool::fetch_file(client_->connection(), from, file, to);
+      pool::fetch_file(client_->connection(), from, file, listed.mode, to);
   }
-}
-
-bool Control::is_home(std::uint64_t item) const {
-  return fs::exists(folder_ / folder_name(item) / record::kRecordFile) && !fs::exists(draft_of(item));
-}
-
-fs::path Control::draft_of(std::uint64_t item) const {
-  return papers_in(folder_) / (folder_name(item) + ".part");
-}
-
-void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) const {
-  const fs::path draft = draft_of(item);
-  copy_run(from, draft);
-  if (charter_.resumed.contains(item))
-    restore_permissions(folder_ / charter_.earlier / folder_name(item), draft);
-  store::set_aside(folder_ / folder_name(item), "run");
-  store::claim_folder(folder_ / folder_name(item), "run");
-  store::move_run(draft, folder_ / folder_name(item));
-  // What its programs have written there.
-  for (const fs::path& rest : std::vector<fs::path>(fs::directory_iterator(draft), {})) {
-    fs::path place = folder_ / folder_name(item) / rest.filename();
-    while (fs::exists(place) && place != store::mark_of(place.parent_path(), "run")) place += ".new";
-    fs::rename(rest, place);
-  }
-  vehicle::sync_to_disk(folder_ / folder_name(item));
-  vehicle::sync_to_disk(folder_);
-  fs::remove_all(draft);
 }
 
 fs::path Control::fetch(std::uint64_t item) {
@@ -280,56 +309,78 @@ fs::path Control::fetch(std::uint64_t item) {
   std::string advice = where_earlier_run_is(folder_, charter_, item);
   try {
     if (const OpenLogbook logbook(folder_, item); logbook.landing) {
-      if (!logbook.landing->lost.empty())
-        throw InputError(fmt::format("{} is lost: {}{}", name, logbook.landing->lost, advice));
+      const Landing& landing = *logbook.landing;
+      if (!landing.lost.empty() && logbook.stranded)
+        return salvage(client_->connection(), folder_, item, *logbook.stranded);
+      if (!landing.lost.empty())
+        throw InputError(fmt::format("{} is lost: {}{}", name, landing.lost, advice));
+      move_in(folder_, item);
       if (is_home(item)) return folder_ / name;
-      if (!logbook.landing->remake.empty()) advice = ". This makes it again: " + logbook.landing->remake;
-      bring_home(item, logbook.landing->folder);
-      pool::attempt([&] { pool::clear_from_shelf(client_->connection(), logbook.landing->folder); });
+      if (!landing.remake.empty()) advice = ". This makes it again: " + landing.remake;
+      download(client_->connection(), folder_, item, landing);
+      move_in(folder_, item);
+      pool::attempt([&] { pool::clear_from_shelf(client_->connection(), landing.folder); });
       return folder_ / name;
     }
-    listen_long_enough();
-    const pool::RemoteFolder from = pool::insist(pool::kLongestElection, [&] {
-      if (const std::optional<pool::RemoteFolder> found = folder_of(item)) return *found;
-      pool::Store store(client_->connection());
-      const std::optional<pool::Posting> posting = store.posting(charter_.job);
-      if (posting && posting->stopped.empty() && !store.has_outcome(charter_.job, item) &&
-          store.note(charter_.job, deed_note(item)).sequence != 0)
-        throw pool::Unavailable("its machine is not heard");
-      throw InputError(
-          fmt::format("{} is not flying; if it has ended, the fleet's own command collects it", name));
-    });
-    // Its record may begin a new volume, or drop an old one, in the middle of the copy.
-    pool::insist(2 * pool::kLongestAnswer, [&] {
-      copy_run(from, papers_in(folder_) / "so-far" / name);
-      try {
-        record::Observer nobody;
-        record::Reader(papers_in(folder_) / "so-far" / name)
-            .replay(nobody, {.history = false, .attempts = false});
-      } catch (const InputError& error) {
-        throw pool::Unavailable(error.what());
-      }
-    });
-    return papers_in(folder_) / "so-far" / name;
+    return fetch_so_far(item);
   } catch (const pool::Unavailable& error) {
     throw InputError(fmt::format("{} cannot be fetched: {}{}", name, error.what(), advice));
   }
 }
 
+fs::path Control::fetch_so_far(std::uint64_t item) {
+  listen_long_enough();
+  const pool::RemoteFolder from = pool::insist(pool::kLongestElection, [&] {
+    if (const std::optional<pool::RemoteFolder> found = folder_of(item)) return *found;
+    if (const auto landing = uncollected_landing(item); landing && landing->lost.empty())
+      return landing->folder;
+    pool::Store store(client_->connection());
+    const std::optional<pool::Posting> posting = store.posting(charter_.job);
+    if (posting && posting->stopped.empty() && !store.has_outcome(charter_.job, item) &&
+        store.note(charter_.job, deed_note(item)).sequence != 0)
+      throw pool::Unavailable("its machine is not heard");
+    throw InputError(fmt::format("{} is not flying; if it has ended, the fleet's own command collects it",
+                                 folder_name(item)));
+  });
+  fs::path copy = papers_in(folder_) / "so-far" / folder_name(item);
+  const fs::path draft = papers_in(folder_) / (folder_name(item) + ".so-far");
+  // Its record may begin a new volume, or drop an old one, in the middle of the copy.
+  const record::RunInfo info = pool::insist(2 * pool::kLongestAnswer, [&] {
+    copy_run(from, draft);
+    try {
+      const record::Reader reader(draft);
+      record::Observer nobody;
+      reader.replay(nobody, {.history = false, .attempts = false});
+      return reader.info();
+    } catch (const InputError& error) {
+      throw pool::Unavailable(error.what());
+    }
+  });
+  // The record may have one that the deed does not have yet.
+  copies_of(item);
+  for (const record::ProgramFailure& failure : info.program_failures) {
+    if (!is_kill(failure.cause, failure.error)) save_failure(item, "PROGRAM FAILED: " + failure.text());
+  }
+  fs::create_directories(copy.parent_path());
+  fs::remove_all(copy);
+  fs::rename(draft, copy);
+  return copy;
+}
+
 fs::path Control::gather(std::vector<std::string>& gaps) {
   fs::path all = papers_in(folder_) / "so-far";
-  fs::remove_all(all);
   fs::create_directory(all);
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
     const fs::path place = all / folder_name(item);
     try {
-      if (fetch(item) != place) {
-        fs::create_directory_symlink("../../" + folder_name(item), place);
-        continue;
+      if (const fs::path fetched = fetch(item); fetched != place) {
+        fs::remove_all(place);
+        fs::create_directory_symlink(fetched.lexically_relative(all), place);
+        if (is_home(item)) continue;
       }
     } catch (const InputError& error) {
+      // An earlier copy stays, since it may be all that is left of the vehicle.
       fmt::print(stderr, "kestrel: {}\n", error.what());
-      fs::remove_all(place);
     }
     gaps.push_back(folder_name(item));
   }

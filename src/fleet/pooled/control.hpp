@@ -1,6 +1,7 @@
 // A fleet on the pool, as its folder's machine reaches it. The command that submitted it need not be running.
 #pragma once
 
+#include "fleet/pooled/homecoming.hpp"
 #include "fleet/pooled/papers.hpp"
 #include "pool/client.hpp"
 
@@ -43,18 +44,19 @@ class Control {
   std::filesystem::path fetch(std::uint64_t item);
   // Fetches all that can be. Returns a folder that has them all, and adds the others to `gaps`.
   std::filesystem::path gather(std::vector<std::string>& gaps);
-  // Throws pool::Unavailable.
-  void bring_home(std::uint64_t item, const pool::RemoteFolder& from) const;
-  [[nodiscard]] bool is_home(std::uint64_t item) const;
+  [[nodiscard]] bool is_home(std::uint64_t item) const { return pooled::is_home(folder_, item); }
   // If the fleet has ended and every record is here, makes the folder that of an ordinary fleet.
   void close_if_whole() const;
 
  private:
-  [[nodiscard]] std::filesystem::path draft_of(std::uint64_t item) const;
   void listen_long_enough();
   // Its copies, with the one that speaks for it first.
   std::vector<Beacon> copies_of(std::uint64_t item);
   void save_failure(std::uint64_t item, const std::string& failure);
+  // A landing that no command has collected, if it has missed no injection. Its failure is saved.
+  std::optional<Landing> landing_in(const pool::Outcome& outcome);
+  std::optional<Landing> uncollected_landing(std::uint64_t item);
+  std::filesystem::path fetch_so_far(std::uint64_t item);
   [[nodiscard]] std::optional<Answer> ask_owner(std::uint64_t item, const Request& request) const;
   std::string add_to_journal(std::uint64_t item, OpenLogbook& logbook, const Injection& injection) const;
   void copy_run(const pool::RemoteFolder& from, const std::filesystem::path& to) const;
@@ -62,11 +64,14 @@ class Control {
   std::filesystem::path folder_;
   Charter charter_;
   std::shared_ptr<pool::Client> client_;
-  std::set<std::uint64_t> failures_saved_;
+  std::map<std::uint64_t, std::string> failures_;  // as their logbooks had them
   pool::Subscription beacons_;
   pool::Clock::time_point listening_since_ = pool::Clock::now();
   std::map<std::uint64_t, std::map<std::string, std::pair<Beacon, pool::Clock::time_point>>>
       heard_;  // by item and id
 };
+
+// Gives it to the pool, if it carries on from the pool's. Throws pool::Unavailable.
+void share_journal(pool::Store store, const std::string& job, std::uint64_t item, const Journal& journal);
 
 }  // namespace kestrel::fleet::pooled

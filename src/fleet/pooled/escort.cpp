@@ -60,6 +60,13 @@ bool Escort::visit(sim::Simulation& simulation) {
   return orders_.owner && news_.applied == orders_.request.journal.size();
 }
 
+void Escort::conclude() {
+  for (const auto& [time, events] : event_digests_) digest_ += events;
+  news_.reached.final_digest = digest_;
+  news_.last_visit_ns = last_visit_.count();
+  tell();
+}
+
 void Escort::obey(const Orders& orders, sim::Simulation& simulation) {
   orders_ = orders;
   to_compare_[orders.horizon.at_ns] = orders.horizon;
@@ -75,6 +82,10 @@ void Escort::apply_journal(sim::Simulation& simulation) {
   while (news_.applied < journal.size() && Nanos{journal[news_.applied].at_ns} <= simulation.elapsed()) {
     const Injection& injection = journal[news_.applied++];
     if (Nanos{injection.at_ns} <= last_visit_) give_up(News::Setback::missed_injection);
+    // If its owner then missed it, no later checkpoint can be compared.
+    if (const std::uint64_t own = digest_at(simulation.elapsed());
+        own != 0 && injection.digest != 0 && own != injection.digest)
+      give_up(News::Setback::diverged);
     if (injection.fault == kStop) {
       simulation.wind_up();
       last_effect_ = fmt::format("stopped at {:.3f} s", Seconds(simulation.duration()).count());
@@ -94,16 +105,22 @@ Answer Escort::hold_for(const std::string& fault, const sim::Simulation& simulat
     return {0, error.what(), true};
   }
   held_until_ = Clock::now() + 2 * pool::kLongestElection;
-  return {simulation.elapsed().count()};
+  return {.at_ns = simulation.elapsed().count(), .digest = digest_at(simulation.elapsed())};
+}
+
+// 0 while the flight may have been disturbed.
+std::uint64_t Escort::digest_at(Nanos time) const {
+  return news_.reached.at_ns == time.count() ? news_.reached.digest : 0;
 }
 
 void Escort::compare(const Checkpoint& here) {
   while (!to_compare_.empty() && to_compare_.begin()->first <= here.at_ns) {
     const Checkpoint theirs = to_compare_.extract(to_compare_.begin()).mapped();
     // An owner that had missed an injection counts for nothing.
-    const bool comparable =
-        theirs.at_ns != 0 && theirs.at_ns == here.at_ns && theirs.injections == here.injections;
-    if (comparable && theirs.digest != here.digest) give_up(News::Setback::diverged);
+    if (theirs.at_ns == 0 || Nanos{theirs.at_ns} <= last_visit_ ||
+        theirs.has_missed_one_of(orders_.request.journal))
+      continue;
+    if (theirs.at_ns != here.at_ns || theirs.digest != here.digest) give_up(News::Setback::diverged);
   }
 }
 

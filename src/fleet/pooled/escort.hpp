@@ -24,8 +24,9 @@ struct News {
   Setback setback = Setback::none;
   std::string reply_to{};
   Answer answer{};
+  std::int64_t last_visit_ns = 0;  // once the flight has ended
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer, last_visit_ns)
 
 // Whether a program's failure is a signal that one process sends another. A plant is blamed even for those.
 bool is_kill(std::string_view cause, std::string_view error);
@@ -40,11 +41,14 @@ class Escort {
   void note(const record::Event& event);
   // Returns whether the vehicle is to keep to the wall clock.
   bool visit(sim::Simulation& simulation);
+  // After the run.
+  void conclude();
 
  private:
   void obey(const Orders& orders, sim::Simulation& simulation);
   void apply_journal(sim::Simulation& simulation);
   Answer hold_for(const std::string& fault, const sim::Simulation& simulation);
+  [[nodiscard]] std::uint64_t digest_at(Nanos time) const;
   void compare(const Checkpoint& here);
   void note_failure(const sim::Simulation& simulation);
   bool may_be_disturbed(const sim::Simulation& simulation);

@@ -80,7 +80,8 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
   const std::string head = read_head();
   if (head.size() < kHeadBytes) return false;
   const bool has_moved = std::exchange(source_, from.path) != from.path;
-  const bool is_new = std::exchange(head_, "") != head;
+  const bool is_new =
+      std::exchange(head_, "") != head || has_moved;  // copies of a resumed vehicle begin alike
   if (is_new) {
     fs::remove_all(has_moved ? folder_ : folder_ / newest);
     // One at a time, so as not to make the papers' folder again once it has gone.
@@ -88,9 +89,10 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
   }
   append(from, newest);
   if (is_new) {
-    const std::map<std::string, std::uint64_t> files = pool::list_files(control_.connection(), from);
-    for (const auto& [file, bytes] : files) {
-      if (bytes != 0 && file.starts_with(record::kVolumeFolder) && size_of(folder_ / file) < bytes)
+    const pool::Listing files = pool::list_files(control_.connection(), from);
+    for (const auto& [file, listed] : files) {
+      if (listed.bytes != 0 && file.starts_with(record::kVolumeFolder) &&
+          size_of(folder_ / file) < listed.bytes)
         append(from, file);
     }
     // Those that --keep has dropped.

@@ -14,7 +14,7 @@ constexpr int kRenewalsMissedIfPatient = pool::kLongestElection / kRenewalPeriod
 }  // namespace
 
 bool Ownership::poll(bool may_take_over) {
-  const bool patient = deed_.ended || Clock::now() - patient_since_ < 8 * kBeaconPeriod;
+  const bool patient = stands_back_ || deed_.ended || Clock::now() - patient_since_ < 8 * kBeaconPeriod;
   if (findings_.valid()) {
     if (findings_.wait_for(0s) != std::future_status::ready) return false;
     // During an election the owner cannot renew either, so that time counts only if it is silent too.
@@ -23,7 +23,7 @@ bool Ownership::poll(bool may_take_over) {
     return true;
   }
   const bool lapsed = times_unchanged_ >= (patient ? kRenewalsMissedIfPatient : kRenewalsMissed);
-  const bool taking_over = !owner_ && may_take_over && (vacant_ || lapsed);
+  const bool taking_over = !owner_ && may_take_over && ((vacant_ && !stands_back_) || lapsed);
   if (asked_ >= wanted_since_ && Clock::now() < asked_ + (taking_over ? 100ms : kRenewalPeriod)) return false;
   asked_ = Clock::now();
   std::optional<pool::Stored> to_write;
@@ -33,8 +33,9 @@ bool Ownership::poll(bool may_take_over) {
 }
 
 void Ownership::advance(const Checkpoint& checkpoint, bool ended) {
-  if (ended != ended_ || checkpoint.failure != horizon_.failure) wanted_since_ = Clock::now();
-  horizon_ = checkpoint;
+  const std::string known = std::exchange(horizon_, checkpoint).failure;
+  if (horizon_.failure.empty()) horizon_.failure = known;
+  if (ended != ended_ || horizon_.failure != known) wanted_since_ = Clock::now();
   ended_ = ended;
 }
 
@@ -44,7 +45,7 @@ bool Ownership::is_sure() const {
 
 Ownership::Findings Ownership::consult(const std::optional<pool::Stored>& to_write, bool taking_over) {
   Findings found;
-  found.landed = taking_over && store_.has_outcome(job_, item_);
+  found.landed = taking_over && store_.has_result(job_, item_);
   const auto sequence =
       to_write && !found.landed ? store_.replace_note(job_, deed_note(item_), *to_write) : std::nullopt;
   found.written = sequence.has_value();
@@ -66,10 +67,11 @@ void Ownership::take_in(const Findings& found, bool may_take_over) {
   if (found.written) {
     owner_ |= may_take_over;
     renewed_ = asked_;
-  } else if (deed && !vacant_) {
+  } else if (deed && deed->owner != id_) {
     resign();
     horizon_ = deed->checkpoint;
   }
+  if (horizon_.failure.empty()) horizon_.failure = deed_.checkpoint.failure;  // the command may have added it
 }
 
 }  // namespace kestrel::fleet::pooled

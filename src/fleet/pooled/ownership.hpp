@@ -18,13 +18,15 @@ class Ownership {
   bool poll(bool may_take_over);
   // For a while, a deed that stands still is given longer before it is taken.
   void be_patient() { patient_since_ = pool::Clock::now(); }
+  // From now on it is the last to take the deed, even if that is its own.
+  void stand_back() { stands_back_ = true; }
   // As the owner. A failure or the end is written at once.
   void advance(const Checkpoint& checkpoint, bool ended = false);
   // Whether it has written the vehicle's end in the deed, and then read the journal.
   [[nodiscard]] bool has_confirmed_end() const { return owner_ && deed_.ended && renewed_ >= wanted_since_; }
   void resign() { owner_ = ended_ = false; }
   void learn(const Journal& journal) {
-    if (journal.size() > journal_.size()) journal_ = journal;
+    if (begins_with(journal, journal_)) journal_ = journal;
   }
 
   [[nodiscard]] const std::string& id() const { return id_; }
@@ -57,6 +59,7 @@ class Ownership {
   const std::string id_ = pool::unique_name();
   bool owner_ = false;
   bool vacant_ = false;  // the deed is this copy's already, or it has never seen one
+  bool stands_back_ = false;
   bool landed_ = false;
   bool ended_ = false;
   Deed deed_;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "pool/files.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path charter_file(const fs::path& folder) { return papers_in(folder) / "fleet.json"; }
+fs::path job_file(const fs::path& folder) { return papers_in(folder) / "job.json"; }
+fs::path draft_papers_in(const fs::path& folder) { return folder / ".pool-draft"; }
 fs::path deeds_file(const fs::path& folder) { return papers_in(folder) / "deeds.json"; }
 fs::path logbook_file(const fs::path& folder, std::uint64_t item) {
   return papers_in(folder) / (folder_name(item) + ".json");
@@ -44,10 +47,33 @@ Charter read_charter(const fs::path& folder) {
   return read_paper(charter_file(folder), [](const Json& paper) { return paper.get<Charter>(); });
 }
 
-void write_charter(const fs::path& folder, const Charter& charter) {
-  if (!fs::create_directory(papers_in(folder)) && !fs::is_empty(papers_in(folder)))
+std::optional<Submitted> read_submitted(const fs::path& folder) {
+  if (!fs::exists(job_file(folder))) return std::nullopt;
+  return read_paper(job_file(folder), [](const Json& paper) {
+    Submitted submitted{paper.at("job"), paper.at("command")};
+    submitted.job.unsent = paper.at("unsent");
+    return submitted;
+  });
+}
+
+void draft_papers(const fs::path& folder, const pool::Job& job) {
+  if (!is_on_pool(folder) && fs::exists(papers_in(folder)) && !fs::is_empty(papers_in(folder)))
     throw vehicle::InputError(papers_in(folder).string() + " holds other files; move it away");
-  write_paper(charter_file(folder), charter);
+  fs::remove_all(draft_papers_in(folder));
+  const fs::path copies = file_copies_in(draft_papers_in(folder));
+  fs::create_directories(copies);
+  // They will hold files and records that may be private.
+  fs::permissions(draft_papers_in(folder), fs::perms::owner_all);
+  for (const pool::File& file : job.files) vehicle::write_text(copies / file.sha256, pool::contents_of(file));
+  vehicle::sync_to_disk(copies);
+}
+
+void write_papers(const fs::path& folder, const Charter& charter, const Submitted& submitted) {
+  const fs::path draft = draft_papers_in(folder);
+  write_paper(draft / job_file(folder).filename(),
+              {{"job", submitted.job}, {"command", submitted.command}, {"unsent", submitted.job.unsent}});
+  write_paper(draft / charter_file(folder).filename(), charter);
+  fs::rename(draft, papers_in(folder));
   vehicle::sync_to_disk(folder);
 }
 
@@ -69,9 +95,11 @@ void write_deeds(const fs::path& folder, const Deeds& deeds) { write_paper(deeds
 Logbook read_logbook(const fs::path& folder, std::uint64_t item) {
   if (!fs::exists(logbook_file(folder, item))) return {};
   return read_paper(logbook_file(folder, item), [](const Json& paper) {
-    return Logbook{paper.at("journal").get<Journal>(),
-                   paper.contains("landing") ? std::optional(paper["landing"].get<Landing>()) : std::nullopt,
-                   paper.value("failure", "")};
+    const auto landing = [&](const char* key) {
+      return paper.contains(key) ? std::optional(paper[key].get<Landing>()) : std::nullopt;
+    };
+    return Logbook{paper.at("journal").get<Journal>(), landing("landing"), paper.value("failure", ""),
+                   landing("stranded")};
   });
 }
 
@@ -84,6 +112,7 @@ OpenLogbook::OpenLogbook(const fs::path& folder, std::uint64_t item)
 void OpenLogbook::save() const {
   Json paper{{"journal", journal}, {"failure", failure}};
   if (landing) paper["landing"] = *landing;
+  if (stranded) paper["stranded"] = *stranded;
   write_paper(file_, paper);
 }
 

@@ -28,7 +28,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, job, nonce, folder, vehicles, standb
 
 // Throws InputError.
 Charter read_charter(const std::filesystem::path& folder);
-void write_charter(const std::filesystem::path& folder, const Charter& charter);
+
+// The job as it was first submitted, so that its command can follow it, and send it again, after any edit.
+struct Submitted {
+  pool::Job job;
+  std::string command;  // a hash of its words
+};
+// Empty if 0.6.0 submitted it.
+std::optional<Submitted> read_submitted(const std::filesystem::path& folder);
+// See pool::contents_of().
+inline std::filesystem::path file_copies_in(const std::filesystem::path& papers) { return papers / "files"; }
+
+// The first copies the job's files, before anything in the folder is set aside. The second makes the papers
+// of them in one step.
+void draft_papers(const std::filesystem::path& folder, const pool::Job& job);
+void write_papers(const std::filesystem::path& folder, const Charter& charter, const Submitted& submitted);
 
 void remove_papers(const std::filesystem::path& folder);
 
@@ -40,8 +54,14 @@ void write_deeds(const std::filesystem::path& folder, const Deeds& deeds);
 struct Logbook {
   Journal journal;
   std::optional<Landing> landing;
-  std::string failure{};  // once any command has shown one
+  std::string failure{};              // once any command has shown one
+  std::optional<Landing> stranded{};  // one whose folder could not be taken, but may still be whole
 
+  // Takes over the pool's, if this folder is from before some of it. False if the two have parted.
+  bool reconcile(const Journal& theirs) {
+    if (begins_with(theirs, journal)) journal = theirs;
+    return begins_with(journal, theirs);
+  }
   [[nodiscard]] bool is_stopped() const { return std::ranges::count(journal, kStop, &Injection::fault) != 0; }
 };
 

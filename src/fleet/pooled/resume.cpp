@@ -147,9 +147,9 @@ EarlierRun::EarlierRun(pool::Connection& connection, const pool::Workplace& plac
     : folder(place.scratch / pool::unique_name()) {
   const auto fetch = [this, &connection,
                       from = pool::RemoteFolder{command_of(place.job), folder_name(item)}] {
-    for (const auto& [file, bytes] : pool::list_files(connection, from)) {
-      if (std::error_code absent; wanted_ && fs::file_size(folder / file, absent) != bytes)
-        pool::fetch_file(connection, from, file, folder);
+    for (const auto& [file, listed] : pool::list_files(connection, from)) {
+      if (std::error_code absent; wanted_ && fs::file_size(folder / file, absent) != listed.bytes)
+        pool::fetch_file(connection, from, file, listed.mode, folder);
     }
   };
   unchanged_ = std::async(std::launch::async, [this, fetch, stamp = std::move(stamp)] {

@@ -23,7 +23,7 @@ void set_runs_aside(const std::filesystem::path& folder, const Charter& charter)
 // For messages. Empty if the vehicle was not resumed.
 std::string where_earlier_run_is(const std::filesystem::path& folder, const Charter& charter,
                                  std::uint64_t item);
-// Files travel without their permissions.
+// Each machine's umask may take permissions from the files that travel.
 void restore_permissions(const std::filesystem::path& earlier_run, const std::filesystem::path& run);
 // Only if each is the beginning of the run that has taken its place.
 void delete_earlier_runs(const std::filesystem::path& folder, const Charter& charter);

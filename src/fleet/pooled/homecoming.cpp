@@ -1,0 +1,68 @@
+#include "fleet/pooled/homecoming.hpp"
+
+#include "fleet/pooled/resume.hpp"
+#include "record/chunk_file.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/run_folder.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::fleet::pooled {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path whole_copy_of(const fs::path& fleet, std::uint64_t item) {
+  return papers_in(fleet) / (folder_name(item) + ".whole");
+}
+
+}  // namespace
+
+bool is_home(const fs::path& fleet, std::uint64_t item) {
+  const fs::path whole = whole_copy_of(fleet, item);
+  return fs::exists(fleet / folder_name(item) / record::kRecordFile) &&
+         !fs::exists(fs::path(whole).replace_extension("part")) && !fs::exists(whole);
+}
+
+void download(pool::Connection& connection, const fs::path& fleet, std::uint64_t item,
+              const Landing& landing) {
+  const fs::path whole = whole_copy_of(fleet, item);
+  const fs::path draft = fs::path(whole).replace_extension("part");
+  pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
+  if (const Charter charter = read_charter(fleet); charter.resumed.contains(item))
+    restore_permissions(fleet / charter.earlier / folder_name(item), draft);
+  store::set_aside(fleet / folder_name(item), "run");
+  store::claim_folder(fleet / folder_name(item), "run");
+  fs::remove_all(whole);
+  fs::rename(draft, whole);
+  vehicle::sync_to_disk(papers_in(fleet));
+}
+
+void move_in(const fs::path& fleet, std::uint64_t item) {
+  const fs::path whole = whole_copy_of(fleet, item);
+  const fs::path home = fleet / folder_name(item);
+  if (!fs::exists(whole)) return;
+  store::move_run(whole, home);
+  // What its programs have written there.
+  for (const fs::path& rest : std::vector<fs::path>(fs::directory_iterator(whole), {})) {
+    fs::path place = home / rest.filename();
+    while (fs::exists(place) && place != store::mark_of(home, "run")) place += ".new";
+    fs::rename(rest, place);
+  }
+  vehicle::sync_to_disk(home);
+  vehicle::sync_to_disk(fleet);
+  fs::remove(whole);
+}
+
+fs::path salvage(pool::Connection& connection, const fs::path& fleet, std::uint64_t item,
+                 const Landing& landing) {
+  fs::path copy = papers_in(fleet) / "salvaged" / folder_name(item);
+  if (fs::exists(copy)) return copy;
+  const fs::path draft = fs::path(copy).replace_extension("part");
+  pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
+  fs::rename(draft, copy);
+  for (const fs::path& above : {copy.parent_path(), papers_in(fleet)}) vehicle::sync_to_disk(above);
+  pool::attempt([&] { pool::clear_from_shelf(connection, landing.folder); });
+  return copy;
+}
+
+}  // namespace kestrel::fleet::pooled
