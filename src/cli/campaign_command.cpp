@@ -9,6 +9,7 @@
 #include "cli/pool_arguments.hpp"
 #include "deploy/deployment.hpp"
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/pooled/papers.hpp"
 #include "junit/junit.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
@@ -90,7 +91,7 @@ class CampaignCommand : public Command {
       out_ =
           fmt::format("runs/campaign-{:08x}", static_cast<std::uint32_t>(std::hash<std::string>{}(identity)));
     }
-    if (!fleet::items_in(out_).empty())
+    if (!fleet::items_in(out_).empty() || fleet::pooled::is_on_pool(out_))
       throw InputError(fmt::format("{} holds a fleet; choose another --out", out_.string()));
     for (const std::filesystem::path& file : {options_.junit, options_.programs_junit}) {
       if (file.empty()) continue;

@@ -5,6 +5,7 @@
 #include "fleet/pooled/copy.hpp"
 #include "fleet/pooled/papers.hpp"
 #include "pool/files.hpp"
+#include "provenance/provenance.hpp"
 #include "record/run_json.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -58,9 +59,8 @@ pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) 
     kind.job.protocol = kind.given.protocol;
     kind.job.eager = kind.given.eager;
     kind.job.every_bit = kind.given.every_bit;
-    kind.options = kind.given.options(kind.job);
+    kind.options = kind.given.options(kind.job, {provenance::version(), inputs_in(plan.at("provenance"))});
     kind.options.home = {job.plan.at("folder").get<std::string>(), programs};
-    kind.options.provenance.inputs = inputs_in(plan.at("provenance"));
     starts[plan.at("item").get<int>()] = [flown = kind.job, place, expected = plan.at("start")] {
       campaign::require_submitters_start(campaign::start_programs(flown, place.scratch), expected);
     };

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/pooled/papers.hpp"
 #include "junit/junit.hpp"
 #include "os/output.hpp"
 #include "vehicle/input_error.hpp"
@@ -35,7 +36,8 @@ std::vector<record::Input> inputs_of(const shard::Merged& merged) {
 // A folder's verdict must stay that of the runs in it.
 void require_no_other_job(const std::filesystem::path& out, const shard::Job& job) {
   if (!shard::is_claimed(out)) return;
-  if (shard::ledgers_in(out).empty() ? fleet::items_in(out).empty() : shard::merge({&out, 1}).job == job)
+  if (shard::ledgers_in(out).empty() ? fleet::items_in(out).empty() && !fleet::pooled::is_on_pool(out)
+                                     : shard::merge({&out, 1}).job == job)
     return;
   throw vehicle::InputError(
       fmt::format("{} holds another fleet or campaign; choose another --out", out.string()));

@@ -6,7 +6,7 @@
 #include <functional>
 #include <optional>
 
-#include "link/stamp.hpp"
+#include "link/end_request.hpp"
 
 namespace kestrel::link {
 
@@ -32,6 +32,9 @@ class ProgramLog {
 
   // That of its latest callback.
   [[nodiscard]] std::optional<Nanos> time() const;
+  [[nodiscard]] int status_as_requested(int status) const {
+    return link::status_as_requested(status, *stamp_);
+  }
   [[nodiscard]] Phase phase() const { return stamp_->phase; }
   [[nodiscard]] std::shared_ptr<HeldLines> held_lines() const { return {stamp_, &stamp_->lines}; }
   // The last line of standard error, if it is from the latest callback.

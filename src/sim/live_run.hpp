@@ -80,6 +80,7 @@ struct RunOptions {
     Tap tap;
     std::function<void(const record::Event&)> on_event;
     std::function<bool(Simulation&)> visit;
+    std::function<bool()> has_cut_it_short = [] { return false; };
   } escort;
   link::WallClock::time_point began = link::WallClock::now();
 };

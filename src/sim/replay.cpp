@@ -13,10 +13,11 @@ constexpr std::string_view kFromFolder = "kestrel replay ";
 constexpr std::size_t kLongestCommand = 2000;
 constexpr std::size_t kMostFaultsInCommand = 8;
 
-bool has_changed(const record::Input& was) {
-  std::error_code elsewhere;
-  return std::filesystem::is_regular_file(was.file, elsewhere) &&
-         provenance::input(was.role, was.file).sha256 != was.sha256;
+// A pool's worker has none of the files, but only the hashes of this part's.
+bool has_changed(const record::Provenance& now, const record::Input& was) {
+  const auto same_file = std::ranges::find(now.inputs, was.file, &record::Input::file);
+  return (same_file != now.inputs.end() ? *same_file : provenance::input(was.role, was.file)).sha256 !=
+         was.sha256;
 }
 
 }  // namespace
@@ -30,7 +31,8 @@ void Replay::follow(const record::Reader& earlier, const vehicle::Vehicle& vehic
   earlier_ = earlier.info().replay_command;
   rough_ |= earlier_.ends_with(kRough) || !earlier.extent().finished || earlier.info().vehicle != vehicle;
   const record::Provenance& was = earlier.info().provenance;
-  rough_ |= was.version != provenance::version() || std::ranges::any_of(was.inputs, has_changed);
+  rough_ |= was.version != provenance::version() ||
+            std::ranges::any_of(was.inputs, std::bind_front(has_changed, options_.provenance));
   if (earlier_.ends_with(kRough)) earlier_.resize(earlier_.size() - kRough.size());
 }
 

@@ -238,7 +238,7 @@ bool Control::stop() {
   std::vector<std::uint64_t> flying;
   // Those that wait come first, or they would take off on the cores that the others leave.
   for (const Line& line : lines) {
-    if (line.state == State::finished || line.state == State::no_result) continue;
+    if (line.state >= State::finished) continue;
     OpenLogbook logbook(folder_, line.item);
     if (logbook.landing || logbook.is_stopped()) continue;
     if (flown.contains(line.item) || !logbook.journal.empty()) {

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "sim/console.hpp"
+#include "sim/interrupt.hpp"
 #include "vehicle/scenario_file.hpp"
 
 namespace kestrel::fleet::pooled {
@@ -33,6 +34,7 @@ void Escort::note(const record::Event& event) {
 
 bool Escort::visit(sim::Simulation& simulation) {
   constexpr auto kNewsPeriod = 100ms;
+  if (sim::interrupted()) give_up(News::Setback::disturbed);
   // Nodes may report events late and in any order, which is no part of the history.
   while (!event_digests_.empty() && event_digests_.begin()->first + 500ms <= simulation.vehicle_time())
     digest_ += event_digests_.extract(event_digests_.begin()).mapped();
@@ -61,6 +63,7 @@ bool Escort::visit(sim::Simulation& simulation) {
 }
 
 void Escort::conclude() {
+  if (sim::interrupted()) give_up(News::Setback::disturbed);
   for (const auto& [time, events] : event_digests_) digest_ += events;
   news_.reached.final_digest = digest_;
   news_.last_visit_ns = last_visit_.count();
@@ -87,7 +90,9 @@ void Escort::apply_journal(sim::Simulation& simulation) {
         own != 0 && injection.digest != 0 && own != injection.digest)
       give_up(News::Setback::diverged);
     if (injection.fault == kStop) {
+      const Nanos planned = simulation.duration();
       simulation.wind_up();
+      cut_short_ |= simulation.duration() != planned;
       last_effect_ = fmt::format("stopped at {:.3f} s", Seconds(simulation.duration()).count());
     } else {
       last_effect_ = sim::inject_by_hand(simulation, vehicle::parse_fault(injection.fault, job_.vehicle));

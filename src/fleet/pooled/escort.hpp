@@ -41,6 +41,7 @@ class Escort {
   void note(const record::Event& event);
   // Returns whether the vehicle is to keep to the wall clock.
   bool visit(sim::Simulation& simulation);
+  [[nodiscard]] bool has_cut_it_short() const { return cut_short_; }
   // After the run.
   void conclude();
 
@@ -66,6 +67,7 @@ class Escort {
   std::map<Tenths, std::uint64_t> event_digests_;  // by time, until they join `digest_`
   std::map<std::int64_t, Checkpoint> to_compare_;  // by time
   std::string last_effect_;
+  bool cut_short_ = false;
   Nanos last_visit_{-1};
   std::pair<std::uint32_t, bool> failed_{};  // the promises, and any program
   std::string failure_;

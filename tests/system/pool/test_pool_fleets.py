@@ -6,95 +6,13 @@ import re
 import shlex
 import signal
 
+import pooled_fleets
 import pytest
+from pooled_fleets import GAUGE, VEHICLE, Fleet, fly_unfollowed, is_flying
 from pools import can_make_networks
 from running import eventually
 from runs import summary_of
 from watching import Watch
-
-VEHICLE = """
-bound = {crashes = 1}
-classes = {control = 100}
-node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
-        {name = "gauge", program = ["./gauge.py"]}]
-stream = [{name = "level", sender = "gauge", class = "control", bytes = 4, period_ms = 50}]
-"""
-# While the file `slow` exists, the vehicle crawls after its first second, so no test races it to its end.
-# A copy that starts while the file `late` exists takes a quarter of an hour over that first second.
-GAUGE = """#!/usr/bin/python3
-import os, pathlib, time, kestrel
-slow = pathlib.Path({slow!r})
-late = slow.with_name("late").exists()
-class Gauge(kestrel.Application):
-    ticks = 0
-    def on_view(self, view):
-        if self.ticks == 0:
-            self.on_timer()
-    def on_timer(self):
-        self.ticks += 1
-        self.node.set_timer(self.ticks * kestrel.MS)
-        if self.ticks % 50 == 25:
-            self.node.submit("level", {payload})
-        if self.ticks > 1000 and slow.exists():
-            time.sleep(0.04)
-        if late:
-            time.sleep(1)
-kestrel.run(Gauge())
-"""
-
-
-class Fleet:
-    def __init__(self, pool, *options, payload="self.ticks.to_bytes(4, 'little')"):
-        self.pool, self.out, self.slow = pool, pool.folder / "pooled", pool.folder / "slow"
-        (pool.folder / "vehicle.toml").write_text(VEHICLE)
-        (pool.folder / "gauge.py").write_text(GAUGE.format(slow=str(self.slow), payload=payload))
-        (pool.folder / "gauge.py").chmod(0o755)
-        self.slow.touch()
-        self.arguments = "fleet", "vehicle.toml", "--duration", 8, *options, "--out", self.out
-        self.command = pool.submit(*self.arguments)
-        self.command.says("on the pool")
-
-    def await_roll(self, condition):
-        def roll():
-            vehicles = json.loads(self.pool.kestrel("status", self.out, "--json").stdout or "{}").get(
-                "vehicles"
-            )
-            return vehicles if vehicles and all(map(condition, vehicles)) else None
-
-        return eventually(roll, "the vehicles are as wanted", 300)
-
-    def await_checkpoint(self, time_s):
-        deeds = self.out / "pool/deeds.json"
-        eventually(
-            lambda: deeds.exists()
-            and json.loads(deeds.read_text())[0][1]["checkpoint"]["at_ns"] > time_s * 1e9,
-            "a checkpoint",
-            300,
-        )
-
-    def machine(self, name):
-        return next(machine for machine in self.pool.machines if name.endswith(str(machine.folder)))
-
-    def inject(self, vehicle, *fault):
-        result = self.pool.kestrel("inject", self.out, "--vehicle", vehicle, *fault)
-        assert result.returncode == 0, result.stderr
-
-    def expect_exact_histories(self, *injections, status=0):
-        """Each is what one machine gives for the same faults."""
-        self.slow.unlink(missing_ok=True)
-        self.command.wait(status)
-        self.slow.with_name("late").unlink(missing_ok=True)
-        eventually(lambda: not list(self.pool.folder.glob("m*/jobs/*")), "the workers' copies go", 300)
-        for run, count in zip(summary_of(self.out)["runs"], injections, strict=True):
-            assert run["replay"].count("kind =") == count and "inexact" not in run["replay"]
-            from_folder = "replay", self.out / run["folder"], "--out", "replay"
-            for replay in shlex.split(run["replay"])[1:], from_folder:
-                assert self.pool.kestrel(*replay).returncode == 0
-                assert self.pool.kestrel("diff", "replay", self.out / run["folder"]).returncode == 0
-
-
-def is_flying(vehicle):
-    return vehicle["state"] == "running" and vehicle["time_s"] > 1
 
 
 def without_wall_times(value):
@@ -178,15 +96,12 @@ def test_a_standby_takes_over_without_starting_again(make_pool, fault):
     for machine in pool.servers:
         machine.start()
     fleet = Fleet(pool, "--vehicles", 1, "--realtime", "--standby")
-    fleet.await_checkpoint(1)
     (before,) = fleet.await_roll(lambda vehicle: is_flying(vehicle) and vehicle["standby"])
     owner, standby = fleet.machine(before["machine"]), fleet.machine(before["standby"])
     assert owner is not standby
     log_id = eventually(lambda: list(standby.folder.glob("jobs/*/scratch/*/id")), "the standby's run")[
         0
     ].read_text()
-    # Any copy that has caught up may rightly take over, even from the standby if that is held up for 5 s.
-    (pool.folder / "late").touch()
     fleet.inject(1, "crash", "node=leader", "restart_after_ms=100")
     owner.die() if fault == "death" else owner.link("down")
     fleet.await_roll(
@@ -282,18 +197,6 @@ def test_such_a_vehicle_flies_on_while_only_the_servers_forget_it(make_pool):
     fleet.command.wait(0)
 
 
-def fly_unfollowed(pool, payload):
-    """Gives a fleet whose vehicle has ended with no command to collect it, and the machine that has it."""
-    pool.servers[0].start(cores=0)
-    machine = pool.add_machine().start()
-    fleet = Fleet(pool, "--vehicles", 1, payload=payload)
-    fleet.await_roll(is_flying)
-    fleet.command.kill()
-    fleet.slow.unlink()
-    fleet.await_roll(lambda vehicle: vehicle["state"] == "finished")
-    return fleet, machine
-
-
 def test_a_vehicle_that_ended_with_a_failure_does_not_pass_by_losing_its_folder(make_pool):
     pool = make_pool()
     payload = "bytes(4 // (self.ticks < 7900 or os.environ.get('MACHINE') != 'm1'))"
@@ -323,7 +226,7 @@ def test_a_folder_arrives_whole_although_its_machine_has_torn_it_and_a_name_is_n
 def test_another_history_is_noticed_although_its_frames_are_the_same(make_pool, monkeypatch):
     # A frame waits for its turn, which hides a small change in the time of its submission.
     jitter = GAUGE.replace("* kestrel.MS", "* kestrel.MS + 999 * os.urandom(1)[0]")
-    monkeypatch.setitem(globals(), "GAUGE", jitter.replace("> 1000", "> 2000"))
+    monkeypatch.setattr(pooled_fleets, "GAUGE", jitter.replace("> 1000", "> 2000"))
     pool = make_pool()
     pool.servers[0].start()
     pool.add_machine().start()
@@ -375,7 +278,7 @@ def test_a_failure_that_was_shown_stands_although_its_machine_dies_at_once(make_
 def test_kills_from_outside_never_reach_the_history(make_pool, tmp_path, monkeypatch):
     (tmp_path / "plant.py").write_text("import kestrel\nkestrel.run(kestrel.Plant())")
     plant = 'plant = {program = ["/usr/bin/python3", "plant.py"], step_ms = 10}'
-    monkeypatch.setitem(globals(), "VEHICLE", VEHICLE + plant)
+    monkeypatch.setattr(pooled_fleets, "VEHICLE", VEHICLE + plant)
     pool = make_pool()
     machine = pool.servers[0].start()
     fleet = Fleet(pool, "--vehicles", 1, "--realtime")
@@ -465,7 +368,7 @@ def test_a_resume_leaves_the_folder_that_one_machine_would(make_pool, six, tmp_p
 
 def test_a_resume_outlives_its_machine_its_command_and_a_cancellation(make_pool, monkeypatch):
     from_now = GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
-    monkeypatch.setitem(globals(), "GAUGE", from_now)
+    monkeypatch.setattr(pooled_fleets, "GAUGE", from_now)
     pool = make_pool()
     machine = pool.servers[0].start()
     fleet = Fleet(pool, "--vehicles", 1)

@@ -1,0 +1,167 @@
+"""No clock, lost connection or edit costs a pooled fleet a flight or a record."""
+
+import json
+import signal
+import stat
+import time
+
+import pytest
+from pooled_fleets import Fleet, fly_unfollowed, is_flying
+from preload import preload
+from proxy import Proxy
+from running import eventually
+
+RANDOM = "os.urandom(4)"  # so that the vehicle cannot be flown again
+
+
+def with_dump(size, payload):
+    return f"open(os.environ['KESTREL_DIR'] + '/dump', 'a').truncate({size}) and {payload}"
+
+
+def test_a_command_that_is_cut_off_while_it_collects_a_folder_waits_for_it(make_pool):
+    pool = make_pool()
+    fleet, _ = fly_unfollowed(pool, with_dump(6 << 20, RANDOM))
+    passed, cut_at = 0, None
+
+    def cable(data):
+        nonlocal passed, cut_at
+        passed += len(data)
+        if passed > 2 << 20:
+            cut_at = cut_at or time.monotonic()
+            if time.monotonic() < cut_at + 20:  # longer than a machine may be silent
+                raise OSError
+        return data
+
+    with Proxy(pool.servers[0].serve) as proxy:
+        proxy.alterations = [cable] * 1000
+        command = pool.submit(
+            *fleet.arguments, name="second", KESTREL_POOL=proxy.address.removeprefix("tcp://")
+        )
+        command.wait(0)
+    assert cut_at and "replayed" not in command.output()
+    assert (fleet.out / "vehicle-001/dump").stat().st_size == 6 << 20
+
+
+def test_the_flight_of_a_lost_vehicle_is_kept_for_when_its_machine_returns(make_pool):
+    pool = make_pool()
+    fleet, machine = fly_unfollowed(pool, RANDOM)
+    shown = pool.kestrel("history", fleet.out / "vehicle-001", "--follow").stdout
+    machine.die(disk="kept")
+    pool.add_machine().start()
+    pool.submit(*fleet.arguments, name="second").wait(2)
+    machine.start()
+    eventually(lambda: len(pool.status()["machines"]) == 3, "its return", 300)
+    fetched = pool.kestrel("pool", "fetch", fleet.out)
+    assert fetched.returncode == 0, fetched.stderr
+    assert '"accept"' in shown and pool.kestrel("history", fetched.stdout.strip()).stdout == shown
+
+
+def test_nothing_of_a_flying_job_expires_and_its_worker_posts_it_again(make_pool):
+    pool = make_pool()
+    server = pool.servers[0].start(cores=0)
+    worker = pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime")
+    fleet.await_roll(is_flying)
+    streams = server.folder.glob("server/jetstream/*/streams/*/meta.inf")
+    assert [json.loads(stream.read_text())["max_age"] for stream in streams] == [0, 0, 0]
+    fleet.command.kill(), server.die(), server.start(cores=0)
+    (job,) = eventually(lambda: pool.status()["jobs"], "the job's return", 300)
+    assert pool.kestrel("pool", "cancel", job["id"]).returncode == 0
+    eventually(lambda: not list(worker.folder.glob("jobs/*")), "the flight's end", 300)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "changed"])
+def test_a_folder_that_is_damaged_on_its_shelf_is_not_taken_for_whole(make_pool, damage):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, payload=with_dump(257 << 20, "bytes(4)"))
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    file = max(machine.folder.glob("shelf/*/disks/*/*"), key=lambda one: one.stat().st_size)
+    file.unlink() if damage == "deleted" else file.write_bytes(file.read_bytes()[::-1])
+    refused = pool.kestrel("pool", "fetch", fleet.out)
+    assert refused.returncode == 2 and "no longer has it whole. This makes it again" in refused.stderr
+    assert list(machine.folder.glob("shelf/*/record.kr")) and not (fleet.out / "vehicle-001").exists()
+    for dump in pool.folder.rglob("dump"):
+        dump.unlink()
+
+
+@pytest.mark.parametrize("file", ["record.kr", "disks", "secret"])
+def test_a_move_home_that_is_cut_short_is_completed_without_the_shelf(make_pool, tmp_path, file):
+    pool = make_pool()
+    secret = "pathlib.Path(os.environ['KESTREL_DIR'], 'secret').touch(0o600)"
+    fleet, machine = fly_unfollowed(pool, RANDOM, start=secret)
+    kill = preload("sudden_kill", tmp_path) | {"KILL_BEFORE": f"rename:{file}"}
+    pool.submit(*fleet.arguments, name="second", **kill).wait(-signal.SIGKILL)
+    machine.die(), machine.start()
+    pool.submit(*fleet.arguments, name="third").wait(0)
+    assert pool.kestrel("check", fleet.out / "vehicle-001").returncode == 0
+    assert stat.S_IMODE((fleet.out / "vehicle-001/secret").stat().st_mode) == 0o600
+
+
+def test_the_same_command_follows_its_fleet_and_sends_it_again_after_an_edit(make_pool, tmp_path):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    (tmp_path / "plot.py").write_text("# Nothing imports this.")
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(is_flying)
+    fleet.inject(1, "burst", "bus=a", "frames=3")
+    fleet.command.kill()
+    (tmp_path / "plot.py").write_text("# Nor this.")
+    fleet.command = pool.submit(*fleet.arguments, name="second")
+    fleet.command.says(f"WITHOUT the changes to {tmp_path}/plot.py")
+    machine.die(), machine.start()
+    fleet.expect_exact_histories(1)
+
+
+@pytest.mark.parametrize("trouble", ["outage", "failed start"])
+def test_trouble_at_one_vehicles_start_ends_no_other_flight(make_pool, tmp_path, trouble):
+    pool = make_pool()
+    server = pool.servers[0].start(cores=0)
+    worker = pool.add_machine().start(cores=2)
+    # The worker starts the programs once for each vehicle that it takes. This hinders all but the first.
+    hinder = """
+if "MACHINE" in os.environ and "running-" in os.environ["KESTREL_DIR"]:
+    try:
+        slow.with_name("first").mkdir()
+    except FileExistsError:
+        slow.with_name("second").touch()
+        while not slow.with_name("go").exists():
+            os.system("kill -STOP $PPID; sleep 0.2; kill -CONT $PPID")
+        assert not slow.with_name("failed start").exists()
+"""
+    (tmp_path / trouble).touch()
+    fleet = Fleet(pool, "--vehicles", 2, "--realtime", payload=RANDOM, start=hinder)
+    eventually((tmp_path / "second").exists, "the second vehicle's start", 300)
+    fleet.await_checkpoint(0.1)
+    if trouble == "outage":
+        server.die(disk="kept")
+        (tmp_path / "go").touch()
+        time.sleep(15)  # longer than a command waits for its first contact
+        server.start(cores=0)
+    else:
+        (tmp_path / "go").touch()
+        worker.join.says("cannot run on this machine")
+    (tmp_path / trouble).unlink()
+    fleet.await_roll(is_flying)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+
+
+def test_tasks_that_go_round_beside_their_flights_use_up_no_tries(make_pool):
+    pool = make_pool()
+    server = pool.servers[0].start(cores=0)
+    workers = [pool.add_machine().start(cores=4) for _ in range(8)]
+    fleet = Fleet(
+        pool, "--vehicles", 6, "--realtime", "--standby", tick="self.ticks > 1000 and time.sleep(0.2)"
+    )
+    fleet.await_roll(lambda vehicle: is_flying(vehicle) and vehicle["standby"])
+    server.die(), server.start(cores=0)
+
+    def surplus_copies():
+        stored = server.folder.glob("server/jetstream/*/streams/KEPT/msgs/1.blk")
+        assert not any(b'"result":null' in block.read_bytes() for block in stored), "one was given up"
+        return sum(worker.join.output().count("no longer needed") for worker in workers)
+
+    eventually(lambda: time.sleep(0.5) or surplus_copies() > 80, "many rounds", 600)
+    assert fleet.command.process.poll() is None

@@ -1,0 +1,151 @@
+"""A pool passes nothing that has failed, was cut short, or was not flown as one machine would fly it."""
+
+import shutil
+
+import pooled_fleets
+import pytest
+from known import known_breach
+from pooled_fleets import GAUGE, Fleet, fly_unfollowed, is_flying
+from running import eventually
+from runs import summary_of
+
+FAILS_ON_M1 = "bytes(4 // (self.ticks < 2000 or os.environ.get('MACHINE') != 'm1'))"
+
+
+def test_a_failed_flight_counts_although_the_servers_lose_it_before_anybody_has_seen_it(make_pool, tmp_path):
+    pool = make_pool()
+    server, machine = pool.servers[0].start(cores=0), pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, tick="assert not slow.with_name('flaky').exists()")
+    fleet.await_roll(is_flying)
+    fleet.command.kill()
+    fleet.slow.rename(tmp_path / "flaky")
+    eventually(lambda: [job["state"] for job in pool.status()["jobs"]] == ["uncollected"], "its end", 300)
+    (tmp_path / "flaky").rename(fleet.slow)
+    server.die(), server.start(cores=0), pool.status()
+    pool.submit(*fleet.arguments, name="second").wait(1)
+    assert "AssertionError" in str(summary_of(fleet.out / "vehicle-001")["program_failures"])
+    eventually(lambda: not list(machine.folder.glob("shelf/*")), "the shelf is cleared", 300)
+
+
+def test_status_keeps_a_failure_that_the_whole_pool_has_forgotten(make_pool):
+    pool = make_pool()
+    fleet, machine = fly_unfollowed(pool, FAILS_ON_M1)
+    machine.die(), pool.servers[0].die(), pool.servers[0].start(cores=0), pool.status()
+    command = pool.submit(*fleet.arguments, name="second")
+    eventually(lambda: pool.status()["jobs"], "the job", 300)
+    command.kill()
+    pool.add_machine().start()
+    (vehicle,) = fleet.await_roll(lambda vehicle: vehicle["state"] in ("finished", "no_result"))
+    assert vehicle["program_failed"] and "PROGRAM FAILED" in pool.kestrel("status", fleet.out).stdout
+
+
+@pytest.mark.parametrize("other", ["ends sooner", "differs only at its end"])
+def test_a_replay_is_held_to_the_whole_of_a_finished_flight(make_pool, monkeypatch, other):
+    pool, first = make_pool(), "(os.environ.get('MACHINE') == 'm1')"
+    if other == "ends sooner":
+        monkeypatch.setattr(pooled_fleets, "GAUGE", GAUGE.replace("== 25", f"== 25 + 24 * {first}"))
+        fleet, machine = fly_unfollowed(
+            pool, "bytes(4)", "--realtime", tick="self.ticks > 7990 and time.sleep(0.1)"
+        )
+    else:
+        fleet, machine = fly_unfollowed(pool, f"bytes([self.ticks > 7950 and {first}] * 4)")
+    machine.die(), pool.add_machine().start()
+    command = pool.submit(*fleet.arguments, name="second")
+    command.wait(2)
+    assert "LOST: its replay gave another history" in command.output()
+
+
+@pytest.mark.parametrize("later_injections", [0, 1])
+def test_a_folder_that_is_restored_from_a_copy_takes_over_the_injections_since(
+    make_pool, tmp_path, later_injections
+):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(is_flying)
+    fleet.command.kill()
+    shutil.copytree(fleet.out, tmp_path / "backup")
+    fleet.inject(1, "burst", "bus=a", "frames=3")
+    shutil.rmtree(fleet.out)
+    (tmp_path / "backup").rename(fleet.out)
+    for _ in range(later_injections):
+        fleet.inject(1, "crash", "node=b", "restart_after_ms=100")
+    fleet.command = command = pool.submit(*fleet.arguments, name="second")
+    fleet.slow.unlink()
+    eventually(lambda: command.process.poll() is not None or "replayed" in command.output(), "its end", 300)
+    assert "replayed" not in command.output()
+    fleet.expect_exact_histories(1 + later_injections)
+
+
+def reads_its_settings(tmp_path):
+    """Gives a line that fails with the file, and passes without it."""
+    (tmp_path / "etc").mkdir()
+    (tmp_path / "etc/gauge.ini").touch()
+    return "import configparser; assert not configparser.ConfigParser().read('etc/gauge.ini')"
+
+
+def test_a_program_that_starts_without_its_settings_has_not_passed(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=2).join.says("joined")
+    fleet = Fleet(pool, "--vehicles", 1, start=reads_its_settings(tmp_path))
+    fleet.slow.unlink()
+    campaign = (
+        "campaign",
+        "vehicle.toml",
+        "--seeds",
+        1,
+        "--duration",
+        0.1,
+        "--no-shrink",
+        "--no-random-faults",
+    )
+    for command in fleet.command, pool.submit(*campaign, name="campaign"):
+        command.wait(2)
+        assert "etc/gauge.ini, which has not travelled; give it to --send" in command.output()
+    pool.submit(*campaign, "--send", "etc", name="sent").wait(1)
+
+
+@pytest.mark.known_failure("only the files that a program reads at its start are looked for")
+def test_a_program_that_later_does_without_a_file_has_not_passed(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, tick="if self.ticks == 500: " + reads_its_settings(tmp_path))
+    fleet.slow.unlink()
+    fleet.command.wait(0, 1, 2)
+    with known_breach():
+        assert fleet.command.process.returncode != 0
+
+
+def test_a_stopped_fleet_is_incomplete_in_every_output(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 2, "--junit", "fleet.xml")
+    fleet.command.says("slowest at 1.")
+    assert pool.kestrel("pool", "stop", fleet.out).returncode == 0
+    fleet.command.wait(130)
+    assert summary_of(fleet.out)["finished"] == 0 and "<error" in (tmp_path / "fleet.xml").read_text()
+    assert pool.kestrel("status", fleet.out).stdout.count("INCOMPLETE") == 2
+
+
+def test_no_other_job_puts_its_verdict_in_a_flying_fleets_folder(make_pool):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.command.kill()
+    campaign = "campaign", "--seeds", 1, "--no-shrink"
+    pool.kestrel(*campaign, "--out", "other")
+    for command in campaign, ("merge", "other"):
+        assert "choose another --out" in pool.kestrel(*command, "--out", fleet.out).stderr
+    assert not (fleet.out / "summary.json").exists()
+
+
+def test_a_resume_after_an_edit_of_its_scenario_has_no_exact_command(make_pool, six, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = "fleet", six, "faults.toml", "--vehicles", 1, "--out", "pooled"
+    for at_ms, resume, inexact in (50, [], False), (50, ["--resume"], False), (60, ["--resume"], True):
+        (tmp_path / "faults.toml").write_text(
+            f'duration_s = 0.2\n[[fault]]\nkind = "crash"\nnode = "imu"\nat_ms = {at_ms}'
+        )
+        pool.submit(*fleet, *resume).wait(0)
+        assert ("inexact" in summary_of(tmp_path / "pooled")["runs"][0]["replay"]) == inexact
