@@ -317,7 +317,7 @@ A model that wrote none of these changes ruled on each from its diff and the pro
 | `test_an_old_word_that_a_program_lives…` | As strict. The old sequence and assertions remain as one of two cases. |
 | `Garbled.IsRecordedOnlyIfMostComputersMisread` | Stricter. The old form required an excuse for a frame that failed a check, which the promises do not give. |
 | The chains of a changed vehicle in `tests/outside` | As strict. The old input was not a valid vehicle. |
-| `test_a_standby_takes_over_without_starting_again` | **Gentler, not restored.** Later copies can no longer catch up, so it would miss one that needlessly displaces a healthy owner. A stalled machine makes that same outcome right. |
+| `test_a_standby_takes_over_without_starting_again` | **Gentler, and [since restored](bugs/pool-replay-takes-the-deed-before-the-standby.md).** Later copies could no longer catch up, so it would have missed one that needlessly displaces a healthy owner. |
 | `test_a_large_folder_stays_on_its_machine…` | Stricter about the missing worker. It no longer restarts the server while the folder waits. |
 | The other four changed pool tests | As strict. Their faults, counts and compared results stand, and only waits and the order of events changed. |
 | `shelf_test.cpp`, `test_a_late_rig_is_turned_away…` | As strict. The two tests that went were of a file that is gone. |

@@ -116,7 +116,7 @@ again, `status` and `cancel` tried only once, and a worker ran a task twice if i
 ## What the outside check left open
 
 - **A failure just before a death** [now stands](bugs/pool-drops-a-failure-before-a-death.md). The price is that a program which turns a shutdown's SIGTERM into an error of its own, while the worker
-  outlives it, fails its vehicle. That would happen on one machine too, and we prefer it to a false pass.
+  outlives it, fails its vehicle. That would happen on one machine too, and we prefer it to a false pass. An orderly exit [is now told apart](bugs/pool-fails-a-vehicle-whose-program-handles-sigterm.md).
 - **Kills from outside** were told from a vehicle's own by falling within 5 s of each other. A vehicle is deterministic, so its own fall at the very same instant, and only those are kept now.
 - **`pool stop`** is an entry in the journal, like an injection, so it outlives a machine. `pool cancel` could not do that, since it may run on a machine that lacks the journal.
 - **Spare folders** are deleted on the submitter's word. Deleting those of every job that is not posted would be simpler, but would lose results whenever the engine forgot a job.

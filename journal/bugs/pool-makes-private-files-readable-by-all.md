@@ -6,8 +6,8 @@
 
 **Cause.** The worker made its folders by the umask, and files travelled without their modes. So a private file that a program wrote also came home open to all.
 
-**Fix.** `jobs/` and `shelf/` have mode 0700. We did not change `--dir` itself, which may be a mount point that belongs to somebody else.
+**Fix.** `jobs/` and `shelf/` have mode 0700, and a file that is fetched is never more open than its original. We did not change `--dir` itself, which may be a mount point that belongs to somebody else.
 
 **Cost.** None.
 
-**Test.** `test_pool_secrets.py`: `test_other_users_cannot_enter_the_folders_that_hold_a_jobs_files`.
+**Test.** `test_pool_secrets.py`: `test_other_users_cannot_enter_the_folders_that_hold_a_jobs_files`. `test_a_move_home_that_is_cut_short_is_completed_without_the_shelf` covers the way home.

@@ -195,19 +195,21 @@ void ShelfSweeper::offer_outcomes(const std::vector<Posting>& postings) {
   items_ = std::move(items);
 }
 
-Inquiry::Inquiry(Connection& connection, const std::string& job, const RemoteFolder& folder) {
+Inquiry::Inquiry(Connection& connection, const std::string& job, const RemoteFolder& folder,
+                 Clock::duration patience) {
   static constexpr std::chrono::milliseconds kPause{200};
-  std::packaged_task<bool(std::stop_token)> ask([&connection, job, folder](const std::stop_token& stop) {
-    const std::string hail = cbor_of({{"folder", folder.path}, {"hail", true}});
-    for (Clock::duration silence{}; silence < kLongestElection && !stop.stop_requested();
-         std::this_thread::sleep_for(kPause)) {
-      const Clock::time_point began = Clock::now();
-      if (attempt([&] { connection.request(shelf_subject(folder.machine), hail); })) return true;
-      silence += kPause + std::min<Clock::duration>(Clock::now() - began, kLongestAnswer);
-      if (!attempt([&] { Store(connection).posting(job); })) silence = {};
-    }
-    return false;
-  });
+  std::packaged_task<bool(std::stop_token)> ask(
+      [&connection, job, folder, patience](const std::stop_token& stop) {
+        const std::string hail = cbor_of({{"folder", folder.path}, {"hail", true}});
+        for (Clock::duration silence{}; silence < patience && !stop.stop_requested();
+             std::this_thread::sleep_for(kPause)) {
+          const Clock::time_point began = Clock::now();
+          if (attempt([&] { connection.request(shelf_subject(folder.machine), hail); })) return true;
+          silence += kPause + std::min<Clock::duration>(Clock::now() - began, kLongestAnswer);
+          if (!attempt([&] { Store(connection).posting(job); })) silence = {};
+        }
+        return false;
+      });
   answered_ = ask.get_future();
   asking_ = std::jthread(std::move(ask));
   answered_.wait_for(kPause);

@@ -74,7 +74,8 @@ class ShelfSweeper {
 // servers answer, since it may be this machine that is cut off.
 class Inquiry {
  public:
-  Inquiry(Connection& connection, const std::string& job, const RemoteFolder& folder);
+  Inquiry(Connection& connection, const std::string& job, const RemoteFolder& folder,
+          Clock::duration patience);
   // Throws Unavailable until that is known.
   [[nodiscard]] bool is_answered() const;
 

@@ -28,10 +28,15 @@ void download(pool::Connection& connection, const fs::path& fleet, std::uint64_t
   const fs::path whole = whole_copy_of(fleet, item);
   const fs::path draft = fs::path(whole).replace_extension("part");
   pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
-  if (const Charter charter = read_charter(fleet); charter.resumed.contains(item))
-    restore_permissions(fleet / charter.earlier / folder_name(item), draft);
-  store::set_aside(fleet / folder_name(item), "run");
-  store::claim_folder(fleet / folder_name(item), "run");
+  const fs::path home = fleet / folder_name(item);
+  store::set_aside(home, "run");
+  store::claim_folder(home, "run");
+  const Charter charter = read_charter(fleet);
+  if (const fs::path earlier = fleet / charter.earlier / folder_name(item);
+      charter.resumed.contains(item) && fs::exists(earlier)) {
+    restore_permissions(earlier, draft);
+    fs::permissions(home, fs::status(earlier).permissions() | fs::perms::owner_all);
+  }
   fs::remove_all(whole);
   fs::rename(draft, whole);
   vehicle::sync_to_disk(papers_in(fleet));

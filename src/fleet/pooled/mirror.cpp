@@ -86,6 +86,7 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
     fs::remove_all(has_moved ? folder_ : folder_ / newest);
     // One at a time, so as not to make the papers' folder again once it has gone.
     for (const fs::path& folder : {folder_, folder_ / record::kVolumeFolder}) fs::create_directory(folder);
+    fs::permissions(folder_, fs::perms::owner_all);
   }
   append(from, newest);
   if (is_new) {

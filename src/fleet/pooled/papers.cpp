@@ -62,8 +62,7 @@ void draft_papers(const fs::path& folder, const pool::Job& job) {
   fs::remove_all(draft_papers_in(folder));
   const fs::path copies = file_copies_in(draft_papers_in(folder));
   fs::create_directories(copies);
-  // They will hold files and records that may be private.
-  fs::permissions(draft_papers_in(folder), fs::perms::owner_all);
+  fs::permissions(copies, fs::perms::owner_all);  // some may be private
   for (const pool::File& file : job.files) vehicle::write_text(copies / file.sha256, pool::contents_of(file));
   vehicle::sync_to_disk(copies);
 }
