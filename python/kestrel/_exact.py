@@ -14,8 +14,14 @@ class ExactFloat(float):
     exact: Fraction
 
 
+def meant_by(digits: str) -> Fraction:
+    """0.001 means a thousandth, but 5.960464477539063e-08 means the power of two that it is short for."""
+    written, stored = Fraction(digits), Fraction(float(digits))
+    return written if written.denominator == 1 else min(written, stored, key=lambda one: abs(one.numerator))
+
+
 def wide_value(raw: str, scale: str, offset: str) -> float:
-    step, zero = Fraction(scale), Fraction(offset)
+    step, zero = meant_by(scale), meant_by(offset)
     exact = int(raw) * step + zero
     if step.denominator == zero.denominator == 1:
         return int(exact)
@@ -33,7 +39,7 @@ def wide_raw(value: Any, scale: str, offset: str) -> str:
     elif not hasattr(value, "as_integer_ratio"):
         value = float(value)
     try:
-        steps = (Fraction(*value.as_integer_ratio()) - Fraction(offset)) / Fraction(scale)
+        steps = (Fraction(*value.as_integer_ratio()) - meant_by(offset)) / meant_by(scale)
     except (OverflowError, ValueError):
         return ""
     return str(int(steps + Fraction(1 if steps > 0 else -1, 2)))

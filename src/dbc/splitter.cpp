@@ -97,7 +97,8 @@ class Splitter {
     // NS_ lists keywords, each alone on its line.
     const bool listed =
         keyword() == "NS_" && !is_line_keyword(word) && ends_line(skip_blanks(at_ + word.size()));
-    if ((closed_ || line_ != last_line_ || is_line_keyword(keyword())) && is_keyword(word) && !listed) {
+    const bool may_follow = is_line_keyword(keyword()) && word.ends_with('_');  // FILTER can be a name
+    if ((closed_ || line_ != last_line_ || may_follow) && is_keyword(word) && !listed) {
       statements_.push_back({line_, {}});
       closed_ = false;
     } else if (keyword() == "BU_" && !closed_ && !continues_line() && may_start_nodes(word)) {

@@ -1,12 +1,15 @@
 #include "fmu/archive.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <zip.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <map>
+#include <vector>
 
 #include "vehicle/input_error.hpp"
 
@@ -15,7 +18,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void unpack_member(zip_t* archive, zip_uint64_t index, const fs::path& folder) {
+bool is_link(zip_t* archive, zip_uint64_t index) {
+  zip_uint8_t system = 0;
+  zip_uint32_t attributes = 0;
+  ::zip_file_get_external_attributes(archive, index, 0, &system, &attributes);
+  return system == ZIP_OPSYS_UNIX && S_ISLNK(attributes >> 16);
+}
+
+// Until now each is a file that names its target, so that no member could be written through one.
+void make_links(const std::vector<fs::path>& links) {
+  std::map<fs::path, std::string> targets;
+  for (const fs::path& link : links) std::getline(std::ifstream(link), targets[link]);
+  for (const auto& [link, target] : targets) {
+    fs::remove(link);
+    fs::create_symlink(target, link);
+  }
+}
+
+fs::path unpack_member(zip_t* archive, zip_uint64_t index, const fs::path& folder) {
   const char* stored = ::zip_get_name(archive, index, ZIP_FL_ENC_RAW);
   if (stored == nullptr) throw vehicle::InputError(fmt::format("it is damaged: {}", ::zip_strerror(archive)));
   const auto refuse = [&](std::string_view why) {
@@ -25,9 +45,9 @@ void unpack_member(zip_t* archive, zip_uint64_t index, const fs::path& folder) {
   std::ranges::replace(name, '\\', '/');  // as some tools for Windows write it
   const fs::path place = fs::path(name).lexically_normal();
   if (place.empty() || place.is_absolute() || *place.begin() == "..") refuse("lies outside it");
-  const fs::path path = folder / place;
+  fs::path path = folder / place;
   fs::create_directories(path.parent_path());
-  if (name.ends_with('/')) return;
+  if (name.ends_with('/')) return path;
 
   const std::unique_ptr<zip_file_t, decltype(&::zip_fclose)> member(::zip_fopen_index(archive, index, 0),
                                                                     ::zip_fclose);
@@ -43,6 +63,7 @@ void unpack_member(zip_t* archive, zip_uint64_t index, const fs::path& folder) {
     refuse(fmt::format("cannot be unpacked in {}: {}", folder.parent_path().string(), std::strerror(errno)));
   // An FMU may start programs of its own, and many tools record no modes.
   fs::permissions(path, fs::perms::owner_exec, fs::perm_options::add);
+  return path;
 }
 
 }  // namespace
@@ -51,8 +72,12 @@ void unpack(const fs::path& file, const fs::path& folder) {
   const std::unique_ptr<zip_t, decltype(&::zip_discard)> archive(
       ::zip_open(file.c_str(), ZIP_RDONLY, nullptr), ::zip_discard);
   if (!archive) throw vehicle::InputError("it is not an FMU of FMI 2 or 3: it is no whole zip archive");
-  for (zip_int64_t index = 0; index < ::zip_get_num_entries(archive.get(), 0); ++index)
-    unpack_member(archive.get(), index, folder);
+  std::vector<fs::path> links;
+  for (zip_int64_t index = 0; index < ::zip_get_num_entries(archive.get(), 0); ++index) {
+    const fs::path path = unpack_member(archive.get(), index, folder);
+    if (is_link(archive.get(), index)) links.push_back(path);
+  }
+  make_links(links);
 }
 
 }  // namespace kestrel::fmu

@@ -20,9 +20,8 @@ std::uint32_t urgency(const Outgoing& outgoing) { return outgoing.frame.arbitrat
 // A sensor saturates.
 vehicle::SignalValue measured(const vehicle::Signal& signal, double value) {
   const vehicle::RawRange range = signal.raw_range();
-  const auto [low, high] = std::minmax({signal.value_of(range.first), signal.value_of(range.last)});
   return std::isnan(value) ? signal.initial_raw
-                           : signal.raw_of(std::clamp<vehicle::SignalValue>(value, low, high));
+                           : std::clamp(signal.nearest_raw(value), range.first, range.last);
 }
 
 }  // namespace

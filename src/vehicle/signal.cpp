@@ -221,7 +221,7 @@ std::string Signal::text_of(SignalValue raw) const {
   return sum < 0 ? '-' + digits : digits;
 }
 
-SignalValue Signal::raw_of(SignalValue value) const {
+SignalValue Signal::nearest_raw(SignalValue value) const {
   const Scaling by = scaling_of(*this);
   SignalValue raw = (value * by.power - by.offset) / by.scale;
   if (type != SignalType::ieee_float) {
@@ -236,6 +236,11 @@ SignalValue Signal::raw_of(SignalValue value) const {
     const double as_in_c = (narrow(narrow(value) * narrow(by.power)) - narrow(by.offset)) / narrow(by.scale);
     if (std::isfinite(as_in_c)) raw = as_in_c;
   }
+  return raw;
+}
+
+SignalValue Signal::raw_of(SignalValue value) const {
+  const SignalValue raw = nearest_raw(value);
   if (!holds_raw(raw)) throw misfit(number_text(value));
   return raw;
 }

@@ -78,7 +78,9 @@ struct Signal {
   // From this share of a step on, a value rounds away from raw 0. It is just under a half, since a tie such
   // as 0.15 in steps of 0.1 would otherwise go by the error of each language's sums.
   [[nodiscard]] SignalValue half_step() const;
-  // Of the nearest step. Throws misfit().
+  // Of the nearest step, which it may not hold.
+  [[nodiscard]] SignalValue nearest_raw(SignalValue value) const;
+  // Likewise, but it then throws misfit().
   [[nodiscard]] SignalValue raw_of(SignalValue value) const;
   [[nodiscard]] std::invalid_argument misfit(std::string_view value) const;
   bool operator==(const Signal&) const = default;

@@ -283,3 +283,12 @@ def test_an_fmu_can_run_its_own_program(fly, with_member, tmp_path, name):
     with_member(name, "#!/bin/sh\necho solved")
     fly(None)
     assert "solved" in (tmp_path / "run/logs/plant.log").read_text()
+
+
+def test_a_link_stays_a_link(fly, with_member, tmp_path):
+    link = zipfile.ZipInfo("resources/solver")
+    link.external_attr = 0o120777 << 16
+    with zipfile.ZipFile(with_member(link, "solver-2"), "a") as fmu:
+        fmu.writestr("resources/solver-2", "#!/bin/sh\necho solved")
+    fly(None)
+    assert "solved" in (tmp_path / "run/logs/plant.log").read_text()

@@ -122,3 +122,13 @@ def test_a_signal_that_canmatrix_cannot_select_is_named(exported):
 def test_a_signed_initial_value_may_be_its_bit_pattern(exported):
     frame, _ = exported('name = "heat", type = "signed", initial_raw = 128')
     assert frame.signals[0].initial_value == -128
+
+
+def test_a_node_or_signal_may_be_named_filter(kestrel, tmp_path):
+    (tmp_path / "air.dbc").write_text(
+        'BU_: A FILTER C\nBO_ 1 Air: 8 FILTER\n SG_ FILTER : 0|8@1+ (1,0) [0|1] "" A\n'
+    )
+    assert (
+        kestrel("import", tmp_path / "air.dbc", "--computers", "A,FILTER,C").stdout.count('name = "FILTER"')
+        == 2
+    )
