@@ -129,6 +129,8 @@ def test_a_node_or_signal_may_be_named_filter(kestrel, tmp_path):
         'BU_: A FILTER C\nBO_ 1 Air: 8 FILTER\n SG_ FILTER : 0|8@1+ (1,0) [0|1] "" A\n'
     )
     assert (
-        kestrel("import", tmp_path / "air.dbc", "--computers", "A,FILTER,C").stdout.count('name = "FILTER"')
+        kestrel(
+            "import", tmp_path / "air.dbc", "--computers", "A,FILTER,C", "--default-period", 100
+        ).stdout.count('name = "FILTER"')
         == 2
     )
