@@ -55,7 +55,10 @@ std::string abridged(const std::string& ranges) {
 }
 
 Baseline::Baseline(const std::filesystem::path& path, const Spec& spec) {
-  const std::filesystem::path file = is_directory(path) ? path / "summary.json" : path;
+  std::filesystem::path file = is_directory(path) ? path / "summary.json" : path;
+  if (const auto earlier = file.parent_path() / kEarlierSummary;
+      file.filename() == "summary.json" && !exists(file) && exists(earlier))
+    file = earlier;
   try {
     const Json summary = Json::parse(vehicle::read_text(file));
     const Json& plan = summary.at("plan");

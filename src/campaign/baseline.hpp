@@ -7,6 +7,9 @@
 
 namespace kestrel::campaign {
 
+// A folder's last summary has this name while the next campaign there is unfinished.
+inline constexpr const char* kEarlierSummary = "earlier-summary.json";
+
 // "3 7-9 12", for rising numbers.
 std::string as_ranges(const std::vector<std::uint64_t>& numbers);
 // To fit on a line.

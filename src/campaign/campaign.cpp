@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "analysis/admission.hpp"
+#include "os/held_folder.hpp"
 
 namespace kestrel::campaign {
 
@@ -80,7 +81,9 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
   shard::Ledger ledger(folder, suite.shard_job(), shard,
                        suite.runs_programs() ? shard::Earlier::discard : shard::Earlier::resume);
   // A gate must not read an earlier campaign's verdict.
-  if (shard.count == 1) std::filesystem::remove(folder / "summary.json");
+  if (shard.count == 1 && exists(folder / "summary.json"))
+    std::filesystem::rename(folder / "summary.json", folder / kEarlierSummary);
+  const os::HeldFolder held(folder);
   std::ignore = suite.start_programs(folder);  // the runs will report any that starts, and fails
   const auto began = std::chrono::steady_clock::now();
   const auto period = isatty(STDERR_FILENO) != 0 ? 2s : 15s;
@@ -92,6 +95,7 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
   if (options.workforce.pool && ledger.pending().size() >= HeadStart::kLeastBatches)
     head_start.emplace(suite, options, folder);
   const auto on_batch = [&](std::uint64_t batch, const Json& result) {
+    held.require_in_place();
     ledger.record(batch, result);
     if (head_start) head_start->follow(ledger.results());
     sum += result;

@@ -260,6 +260,7 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   summary.update(record::fields_of(provenance_of(suite.spec())));
   vehicle::write_text(folder / "summary.json",
                       summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+  if (merged.missing.empty()) std::filesystem::remove(folder / kEarlierSummary);
   const auto describe = [&](const std::string& check) {
     return describe_check(suite, check, failures[check], folder);
   };

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "cli/command.hpp"
+#include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
 #include "link/token.hpp"
 #include "os/fd.hpp"
@@ -66,6 +67,17 @@ void withdraw_results(const CLI::App& app) {
   }
 }
 
+// No command is to read or change half a run.
+int run_on_whole_folders(Command& command) {
+  for (const Argument& argument : command.arguments()) {
+    const auto* path = std::get_if<std::filesystem::path*>(&argument.target);
+    if (path != nullptr) fleet::take_back_moves(**path);
+    const auto* list = std::get_if<std::vector<std::string>*>(&argument.target);
+    if (list != nullptr && argument.name == "DIR") std::ranges::for_each(**list, fleet::take_back_moves);
+  }
+  return command.run();
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Fault-tolerant real-time broadcast on dual CAN buses, with a bit-level simulator.",
                "kestrel");
@@ -93,7 +105,7 @@ int dispatch(int argc, char** argv) {
     return kExitBadInput;
   }
   withdraw_results(app);
-  if (chosen) return chosen->run();
+  if (chosen) return run_on_whole_folders(*chosen);
   fmt::print(stderr, "{}", app.help());
   return kExitBadInput;
 }

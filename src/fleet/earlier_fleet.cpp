@@ -9,6 +9,7 @@
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
 #include "store/earlier_runs.hpp"
+#include "store/move_note.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
@@ -23,10 +24,12 @@ constexpr const char* kNewcomers = "newcomers.txt";
 
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
 
-// `shelf` is made when it is first needed.
-void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path& shelf) {
+// `shelf` and its `note` are made when they are first needed.
+void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path& shelf,
+                std::optional<store::MoveNote>& note) {
   const auto on_shelf = [&](const fs::path& path) {
     if (shelf.empty()) shelf = store::make_shelf(spec.folder, "shards");
+    if (!note) note.emplace(spec.folder, shelf);
     return shelf / path.filename();
   };
   for (const std::uint64_t item : items_in(spec.folder)) {
@@ -67,18 +70,37 @@ void empty_shelf(const fs::path& folder, const fs::path& shelf) {
   for (const std::uint64_t item : items_in(shelf)) {
     const fs::path run = shelf / folder_name(item);
     store::claim_folder(folder / run.filename(), "run");
-    store::move_run(run, folder / run.filename());
+    store::move_rest_of_run(run, folder / run.filename());
     store::remove_if_vacant(run, "run");
+    ::rmdir(run.c_str());  // a kill may have left it unmarked
   }
   std::set<fs::path> files = shard::ledgers_in(shelf);
   files.insert({shelf / "summary.json", shelf / "report.html", pooled::papers_in(shelf)});
   for (const fs::path& file : files) {
-    if (exists(symlink_status(file))) store::move_with_links(file, folder / file.filename());
+    store::remove_draft_of(file);
+    if (exists(symlink_status(file)))
+      store::move_with_links(file, folder / file.filename(), store::Onto::its_copy);
   }
   store::drop_shelf(shelf, "shards");
 }
 
+void take_off_shelf(const fs::path& folder, const fs::path& shelf) {
+  store::MoveNote note(folder, shelf);
+  empty_shelf(folder, shelf);
+  note.close();
+}
+
 }  // namespace
+
+void take_back_moves(const fs::path& path) {
+  if (path.empty()) return;
+  fs::path folder = absolute(path).lexically_normal();
+  if (!folder.has_filename()) folder = folder.parent_path();
+  store::require_whole_shelf(folder);
+  const fs::path fleet = item_named(folder.filename().string()) ? folder.parent_path() : path;
+  store::heed_move_notes(fleet, "shards", std::bind_front(empty_shelf, fleet));
+  for (const char* kind : {"run", "node"}) store::take_back_moves(path, kind);
+}
 
 std::set<std::uint64_t> items_in(const fs::path& folder) {
   std::set<std::uint64_t> items;
@@ -91,10 +113,12 @@ std::set<std::uint64_t> items_in(const fs::path& folder) {
 }
 
 void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
+  take_back_moves(spec.folder);
   const std::set<std::uint64_t> found = items_in(spec.folder);
   bool any_run = false;
   for (const std::uint64_t item : found) {
     const fs::path folder = spec.folder / folder_name(item);
+    store::take_back_moves(folder, "run");
     const bool ours = !spec.shard || std::ranges::binary_search(items, item);
     if (ours && exists(store::mark_of(folder, "run")) &&
         !store::try_lock(folder, "run", store::Sharing::alone))
@@ -149,13 +173,16 @@ void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items) {
 
 fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
   fs::path shelf;
+  std::optional<store::MoveNote> note;
   try {
-    fill_shelf(spec, items, shelf);
+    fill_shelf(spec, items, shelf, note);
   } catch (const std::runtime_error&) {
     if (!shelf.empty()) empty_shelf(spec.folder, shelf);
+    if (note) note->close();
     throw;
   }
-  if (shelf.empty()) return {};
+  if (!note) return {};
+  note->close();
   fmt::print(stderr, "kestrel: the earlier {} in {} are set aside in {}\n", spec.resume ? "ledgers" : "runs",
              spec.folder.string(), shelf.string());
   return shelf;
@@ -167,7 +194,7 @@ bool bring_back(const Spec& spec, const fs::path& shelf) {
   };
   if (shelf.empty() || std::ranges::any_of(items_in(spec.folder), has_begun)) return false;
   for (const std::uint64_t item : items_in(shelf)) store::set_aside(spec.folder / folder_name(item), "run");
-  empty_shelf(spec.folder, shelf);
+  take_off_shelf(spec.folder, shelf);
   fmt::print(stderr, "kestrel: no vehicle was started, so the earlier runs are back in place\n");
   return true;
 }
@@ -204,7 +231,7 @@ EarlierVerdicts::EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t
 bool EarlierVerdicts::put_back(const fs::path& shelf) const {
   if (!vehicles_.still_hold()) return false;
   if (fleet_.still_hold()) {
-    if (!shelf.empty()) empty_shelf(folder_, shelf);
+    if (!shelf.empty()) take_off_shelf(folder_, shelf);
     fleet_.put_back();
   }
   vehicles_.put_back();

@@ -8,6 +8,9 @@ namespace kestrel::fleet {
 // The items that have a folder, rising.
 std::set<std::uint64_t> items_in(const std::filesystem::path& folder);
 
+// If a command was killed as it set aside the run, fleet or launcher's disks at that path, this undoes that.
+void take_back_moves(const std::filesystem::path& path);
+
 // Throws vehicle::InputError unless every one of these vehicles can start or be resumed. Changes nothing.
 void admit_all(const Spec& spec, std::span<const std::uint64_t> items);
 

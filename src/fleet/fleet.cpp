@@ -41,6 +41,7 @@ class Fleet {
     admit_all(spec, items_);
     shard::claim_folder(spec.folder);
     if (!lock_) lock_ = store::lock_folder(spec.folder, "shards", sharing);
+    held_.emplace(spec.folder);
     if (!spec.junit.empty()) junit::prepare(spec.junit);
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
@@ -76,6 +77,7 @@ class Fleet {
   int run() {
     sim::catch_interrupts(pids_);
     while (more_to_start() || !running_.empty()) {
+      held_->require_in_place();
       std::chrono::milliseconds rest{};
       if (more_to_start() && std::ssize(running_) < spec_.at_once) {
         start(started_++);
@@ -91,6 +93,7 @@ class Fleet {
     line_.clear();
     for (std::size_t index = started_; index < items_.size(); ++index)
       merged_.missing.push_back(folder_name(items_[index]));
+    held_->require_in_place();
     const bool whole = !spec_.shard || spec_.shard->count == 1;
     const bool refused = earlier_ ? earlier_->put_back(shelf_) : !items_.empty() && bring_back(spec_, shelf_);
     if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s(),
@@ -234,6 +237,7 @@ class Fleet {
   std::optional<shard::Ledger> ledger_;
   std::optional<EarlierVerdicts> earlier_;
   std::filesystem::path shelf_;
+  std::optional<os::HeldFolder> held_;
   os::FileLock lock_;
   std::optional<link::Acceptor> desk_;
   std::optional<Scheduler> scheduler_;

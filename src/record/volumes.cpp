@@ -10,8 +10,8 @@ namespace fs = std::filesystem;
 Volumes::Volumes(fs::path directory, const std::optional<Reader>& earlier)
     : directory_(std::move(directory)) {
   if (earlier && !earlier->ends_in_record_file())
-    fs::rename(volume_file(directory_, earlier->extent().volume), directory_ / kRecordFile);
-  newest_.emplace(directory_ / kRecordFile, earlier ? earlier->extent().bytes : 0);
+    fs::rename(volume_file(directory_.path(), earlier->extent().volume), directory_.path() / kRecordFile);
+  newest_.emplace(directory_.path() / kRecordFile, earlier ? earlier->extent().bytes : 0);
   if (!earlier) return;
   outline_ = earlier->outline();
   began_ = std::max(earlier->checkpoint_before(kNever), Nanos{0});
@@ -24,8 +24,8 @@ void Volumes::write(ChunkKind kind, Nanos from, Nanos to, const Columns& columns
 }
 
 void Volumes::begin_next(const Checkpoint& checkpoint, const Keeping& keeping) {
-  const fs::path file = directory_ / kRecordFile;
-  const fs::path draft = directory_ / kVolumeFolder / "next.kr";
+  const fs::path file = directory_.path() / kRecordFile;
+  const fs::path draft = directory_.path() / kVolumeFolder / "next.kr";
   const Nanos at = checkpoint.at;
   shelve_newest();
   ++outline_.volume;
@@ -36,25 +36,27 @@ void Volumes::begin_next(const Checkpoint& checkpoint, const Keeping& keeping) {
   next.write(ChunkKind::outline, at, at, {save_state(outline_)});
   next.write(ChunkKind::checkpoint, at, at, {save_state(checkpoint), checkpoint.checker, checkpoint.eras});
   next.flush();
-  vehicle::sync_to_disk(directory_ / kVolumeFolder);
+  vehicle::sync_to_disk(directory_.path() / kVolumeFolder);
   next.await_sync();
   newest_->await_sync();
 
+  directory_.require_in_place();
   fs::rename(draft, file);
-  vehicle::sync_to_disk(directory_);
+  vehicle::sync_to_disk(directory_.path());
+  directory_.require_in_place();
   newest_.emplace(file, file_size(file));
-  for (const Volume volume : going) fs::remove(volume_file(directory_, volume));
+  for (const Volume volume : going) fs::remove(volume_file(directory_.path(), volume));
 }
 
 // It keeps its old name too, so that the folder is never without a record.
 void Volumes::shelve_newest() {
-  const fs::path shelved = volume_file(directory_, outline_.volume);
-  if (fs::create_directory(shelved.parent_path())) vehicle::sync_to_disk(directory_);
+  const fs::path shelved = volume_file(directory_.path(), outline_.volume);
+  if (fs::create_directory(shelved.parent_path())) vehicle::sync_to_disk(directory_.path());
   fs::remove(shelved);
   std::error_code no_links;
-  fs::create_hard_link(fs::canonical(directory_ / kRecordFile), shelved, no_links);
+  fs::create_hard_link(fs::canonical(directory_.path() / kRecordFile), shelved, no_links);
   if (!no_links) return;
-  fs::copy_file(directory_ / kRecordFile, shelved);
+  fs::copy_file(directory_.path() / kRecordFile, shelved);
   vehicle::sync_to_disk(shelved);
 }
 
@@ -63,7 +65,7 @@ std::vector<Volume> Volumes::choose_what_goes(Nanos now, const Keeping& keeping)
   const auto start_of = [&](Volume volume) -> std::optional<Nanos> {
     if (volume == 0 || volume == outline_.volume) return volume == 0 ? Nanos{0} : began_;
     try {
-      const auto header = ChunkReader(volume_file(directory_, volume)).next();
+      const auto header = ChunkReader(volume_file(directory_.path(), volume)).next();
       return header ? std::optional(header->from) : std::nullopt;
     } catch (const vehicle::InputError&) {
       return std::nullopt;
@@ -84,8 +86,8 @@ std::vector<Volume> Volumes::choose_what_goes(Nanos now, const Keeping& keeping)
 }
 
 void Volumes::remove_strays() const {
-  for (const Volume volume : volumes_in(directory_)) {
-    if (outline_.kept_from(volume) != volume) fs::remove(volume_file(directory_, volume));
+  for (const Volume volume : volumes_in(directory_.path())) {
+    if (outline_.kept_from(volume) != volume) fs::remove(volume_file(directory_.path(), volume));
   }
 }
 

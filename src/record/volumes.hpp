@@ -2,6 +2,7 @@
 // or a power loss leaves the record either as it was before or as it is after.
 #pragma once
 
+#include "os/held_folder.hpp"
 #include "record/reader.hpp"
 #include "record/writer.hpp"
 
@@ -29,7 +30,7 @@ class Volumes {
   // Those that a kill has left behind.
   void remove_strays() const;
 
-  std::filesystem::path directory_;
+  os::HeldFolder directory_;
   Outline outline_;
   std::optional<ChunkWriter> newest_;
   Nanos began_{};

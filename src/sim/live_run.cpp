@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "link/launcher.hpp"
+#include "os/held_folder.hpp"
 #include "sim/affinity.hpp"
 #include "sim/bus_process.hpp"
 #include "sim/interrupt.hpp"
@@ -28,8 +29,9 @@ void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
   }
 }
 
-int exit_status_of(int status, const std::filesystem::path& folder) {
+int exit_status_of(int status, const os::HeldFolder& held) {
   if (WIFEXITED(status)) return WEXITSTATUS(status);
+  const std::filesystem::path& folder = held.path();
   store::remove_pids(folder);
   fmt::print(stderr, "kestrel: {}: the bus process died: {}; --resume carries on from its disks\n",
              folder.string(), ::strsignal(WTERMSIG(status)));
@@ -45,7 +47,7 @@ class Tenancy {
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() {
     try {
-      if (!store::holds_run(folder_)) move_out();
+      if (held_.is_in_place() && !store::holds_run(folder_)) move_out();
     } catch (const std::exception& error) {
       std::fprintf(stderr, "kestrel: %s\n", error.what());
     }
@@ -62,6 +64,7 @@ class Tenancy {
   }
 
   std::filesystem::path folder_;
+  os::HeldFolder held_{folder_};
   const vehicle::Vehicle& vehicle_;
   std::filesystem::path shelf_;
 };
@@ -81,6 +84,7 @@ std::unique_ptr<deploy::Deployment> deployment_for(const node::Setup& setup, con
 int run(const Job& job, const RunOptions& options) {
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deployment_for(setup, options);
+  store::take_back_moves(options.folder, "run");
   std::optional<store::Claim> claim;
   // A folder is not even claimed for a run that is refused, nor read while another run writes to it.
   os::FileLock lock = exists(store::mark_of(options.folder, "run"))
@@ -113,6 +117,7 @@ int run(const Job& job, const RunOptions& options) {
   const link::Fd core = options.pin ? claim_core() : link::Fd();
   if (options.nodes == Nodes::by_hand) return bus_body();
 
+  const os::HeldFolder held(options.folder);
   static pid_t bus_pid = 0;  // the signal handler reads it
   catch_interrupts({&bus_pid, 1});
   os::Child bus("bus", bus_body);
@@ -121,7 +126,7 @@ int run(const Job& job, const RunOptions& options) {
   launch_nodes(attachment, setup, *deployment, options.debugged);
   const int status = bus.wait();
   bus_pid = 0;
-  return exit_status_of(status, options.folder);
+  return exit_status_of(status, held);
 }
 
 }  // namespace kestrel::sim

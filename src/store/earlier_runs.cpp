@@ -4,10 +4,12 @@
 
 #include <charconv>
 #include <map>
+#include <ranges>
 
 #include "link/disk_lock.hpp"
 #include "record/outline.hpp"
 #include "store/disk_marks.hpp"
+#include "store/move_note.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -18,7 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kShelves = "earlier";
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
 constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr",     record::kVolumeFolder,
                                kJournalFile,   "disks",       kSpareDisks,     "logs",
@@ -99,6 +100,15 @@ void move_run(const fs::path& from, const fs::path& to) {
   vehicle::sync_to_disk(from);
 }
 
+void move_rest_of_run(const fs::path& from, const fs::path& to) {
+  for (const char* name : kRunFiles | std::views::reverse) {
+    remove_draft_of(from / name);
+    if (exists(symlink_status(from / name))) move_with_links(from / name, to / name, Onto::its_copy);
+  }
+  vehicle::sync_to_disk(to);
+  vehicle::sync_to_disk(from);
+}
+
 fs::path set_aside(const fs::path& folder, std::string_view kind) {
   if (!worth_keeping(folder)) {
     for (const char* name : kRunFiles) clear(folder / name);
@@ -106,21 +116,34 @@ fs::path set_aside(const fs::path& folder, std::string_view kind) {
     return {};
   }
   fs::path shelf = make_shelf(folder, kind);
+  std::optional<MoveNote> note;
   try {
+    note.emplace(folder, shelf);
     move_run(folder, shelf);
   } catch (const std::runtime_error&) {
     drop_shelf(shelf, kind);
+    if (note && !exists(shelf)) note->close();
     throw;
   }
+  note->close();
   fmt::print(stderr, "kestrel: the earlier run in {} is set aside in {}\n", folder.string(), shelf.string());
   return shelf;
 }
 
 void bring_back(const fs::path& folder, std::string_view kind, const fs::path& shelf) {
   set_aside(folder, kind);
-  move_run(shelf, folder);
+  MoveNote note(folder, shelf);
+  move_rest_of_run(shelf, folder);
   drop_shelf(shelf, kind);
+  note.close();
   fmt::print(stderr, "kestrel: the run in {} is back in {}\n", shelf.string(), folder.string());
+}
+
+void take_back_moves(const fs::path& folder, std::string_view kind) {
+  heed_move_notes(folder, kind, [&](const fs::path& shelf) {
+    move_rest_of_run(shelf, folder);
+    drop_shelf(shelf, kind);
+  });
 }
 
 }  // namespace kestrel::store

@@ -7,6 +7,7 @@
 
 namespace kestrel::store {
 
+inline constexpr std::string_view kShelves = "earlier";
 // In a launcher's folder.
 inline constexpr const char* kSpareDisks = "spare";
 
@@ -22,11 +23,15 @@ void drop_shelf(const std::filesystem::path& shelf, std::string_view kind);
 std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
 // Moves what a run wrote, and nothing that its user added.
 void move_run(const std::filesystem::path& from, const std::filesystem::path& to);
+// Likewise, if a move between the two, in either direction, may have been cut short.
+void move_rest_of_run(const std::filesystem::path& from, const std::filesystem::path& to);
 
 // Leaves the folder free for a new run. Returns where the earlier one went, if there was one, and says so.
 std::filesystem::path set_aside(const std::filesystem::path& folder, std::string_view kind);
 // Undoes that, setting aside any run that has come since.
 void bring_back(const std::filesystem::path& folder, std::string_view kind,
                 const std::filesystem::path& shelf);
+// If either of those was cut short, this leaves the run whole in its folder.
+void take_back_moves(const std::filesystem::path& folder, std::string_view kind);
 
 }  // namespace kestrel::store

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <vector>
 
@@ -13,6 +14,9 @@ namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A file has this ending until it has been copied whole.
+constexpr const char* kDraft = ".kestrel-draft";
 
 // The relative links at or under `path` that lead out of it, each with where to.
 std::map<fs::path, fs::path> links_out_of(const fs::path& path) {
@@ -29,6 +33,13 @@ std::map<fs::path, fs::path> links_out_of(const fs::path& path) {
       note(inside);
   }
   return links;
+}
+
+void relink(const fs::path& link, const fs::path& target) {
+  const fs::path fresh = link.string() + kDraft;
+  fs::remove(fresh);
+  fs::create_symlink(target, fresh);
+  fs::rename(fresh, link);
 }
 
 bool is_mount_point(const fs::path& path) {
@@ -53,14 +64,38 @@ std::vector<fs::path> contents_of(const fs::path& folder) {
 
 // Synced. A file that is there already is kept.
 void copy_missing(const fs::path& from, const fs::path& to) {
+  if (from.extension() == kDraft) return;
   if (is_directory(symlink_status(from))) {
     fs::create_directory(to);
     for (const fs::path& inside : contents_of(from)) copy_missing(inside, to / inside.filename());
-  } else if (!exists(symlink_status(to))) {
-    fs::copy(from, to, fs::copy_options::copy_symlinks);
-    if (!is_symlink(to)) last_write_time(to, last_write_time(from));
+    vehicle::sync_to_disk(to);
+  } else if (exists(symlink_status(to))) {
+    return;
+  } else if (is_symlink(from)) {
+    fs::copy_symlink(from, to);
+  } else {
+    const fs::path draft = to.string() + kDraft;
+    fs::remove(draft);
+    fs::copy_file(from, draft);
+    last_write_time(draft, last_write_time(from));
+    vehicle::sync_to_disk(draft);
+    fs::rename(draft, to);
   }
-  if (!is_symlink(to)) vehicle::sync_to_disk(to);
+}
+
+// Whether they differ in anything that both have.
+bool differ(const fs::path& one, const fs::path& other) {
+  const fs::file_type type = symlink_status(other).type();
+  if (type != symlink_status(one).type()) return type != fs::file_type::not_found;
+  if (type == fs::file_type::symlink) return read_symlink(one) != read_symlink(other);
+  if (type == fs::file_type::directory) {
+    return std::ranges::any_of(
+        contents_of(one), [&](const fs::path& inside) { return differ(inside, other / inside.filename()); });
+  }
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  using Bytes = std::istreambuf_iterator<char>;
+  return !first || !second || !std::equal(Bytes(first), Bytes(), Bytes(second), Bytes());
 }
 
 // One of the two is whole at every moment, and `from` is if this throws.
@@ -74,6 +109,7 @@ void copy_and_clear(const fs::path& from, const fs::path& to) {
   } catch (const std::runtime_error&) {
     if (copied) copy_missing(to, from);
     clear(to);
+    fs::remove(to.string() + kDraft);
     throw;
   }
 }
@@ -107,20 +143,35 @@ void clear(const fs::path& path) {
   }
 }
 
-void move_with_links(const fs::path& from, const fs::path& to) {
+void move_with_links(const fs::path& from, const fs::path& to, Onto onto) {
   fs::create_directories(to.parent_path());
   const fs::path source = canonical(from.parent_path()) / from.filename();
   const fs::path destination = canonical(to.parent_path()) / to.filename();
-  const std::map<fs::path, fs::path> links = links_out_of(source);
-  if (!holds_only(destination, [](const fs::path&) { return false; }))
-    throw std::runtime_error("cannot move " + from.string() + ", since " + to.string() + " is in the way");
-  if (!try_rename(source, destination)) copy_and_clear(source, destination);
-  for (const auto& [was, target] : links) {
-    const fs::path link = was == source ? destination : destination / was.lexically_relative(source);
-    const fs::path fresh = link.string() + ".new";
-    fs::create_symlink(target.lexically_relative(link.parent_path()), fresh);
-    fs::rename(fresh, link);
+  if (!holds_only(destination, [](const fs::path&) { return false; })) {
+    if (onto == Onto::nothing || differ(source, destination))
+      throw std::runtime_error("cannot move " + from.string() + ", since " + to.string() + " is in the way");
+    copy_missing(source, destination);
+    vehicle::sync_to_disk(destination.parent_path());
+    return clear(source);
   }
+  // The links are absolute on the way, so that they are right wherever a kill leaves them.
+  const std::map<fs::path, fs::path> links = links_out_of(source);
+  const auto make_relative = [&](const fs::path& place) {
+    for (const auto& [was, target] : links) {
+      const fs::path link = was == source ? place : place / was.lexically_relative(source);
+      if (read_symlink(link).is_absolute()) relink(link, target.lexically_relative(link.parent_path()));
+    }
+  };
+  try {
+    for (const auto& [link, target] : links) relink(link, target);
+    if (!try_rename(source, destination)) copy_and_clear(source, destination);
+  } catch (const std::runtime_error&) {
+    make_relative(source);
+    throw;
+  }
+  make_relative(destination);
 }
+
+void remove_draft_of(const fs::path& path) { fs::remove(path.string() + kDraft); }
 
 }  // namespace kestrel::store
