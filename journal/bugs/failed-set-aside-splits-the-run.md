@@ -12,6 +12,6 @@ The first fix did not undo a deletion that failed halfway, at a read-only disk. 
 
 **Cost.** Such a run's disks are copied to the folder's own file system, which must have room.
 
-**Left.** A kill between two renames still leaves the run in two folders, with nothing lost.
+**Left.** A kill between two renames still leaves the run in two folders, with nothing lost. That was mended later: see ctrl-c-at-start-splits-the-earlier-runs.
 
 **Test.** `test_a_run_whose_disks_are_mounted_is_set_aside_and_the_mounts_stay`.

@@ -9,5 +9,6 @@
 **Fix.** What its progress had shown is kept: the fleet exits with 1, and names it, also under `failed_without_result` in its summary. A broken promise and a failed program count alike. **Cost.** None.
 
 **Left.** `status` after the end, and `merge`, know only that it has no result. Neither passes it.
+That was K78, and both now read the vehicle's record: `test_status_and_merge_name_the_failure_of_a_vehicle_whose_bus_died`.
 
 **Test.** `test_a_breach_counts_although_the_vehicles_bus_is_then_killed`.

@@ -139,7 +139,8 @@ class CheckCommand final : public Command {
         checker.on_part({.version = info.provenance.version,
                          .to = part.to,
                          .finished = part.finished,
-                         .urgent_deadline = part.urgent_deadline});
+                         .urgent_deadline = part.urgent_deadline,
+                         .protected_deadline = part.protected_deadline});
       }
       record::parse_history(*lines, history_.string(), info.vehicle, checker, !killed);
     }

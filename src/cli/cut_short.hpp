@@ -10,7 +10,8 @@ namespace kestrel::cli {
 inline void remark_on_gaps(const record::Reader& reader, Nanos from, Nanos to) {
   const std::vector<record::Gap> gaps = reader.gaps_between(from, to);
   if (gaps.empty()) return;
-  fmt::print(stderr, "kestrel: the record no longer has {}, which --keep dropped\n", record::to_text(gaps));
+  fmt::print(stderr, "kestrel: the record no longer has {}, which {} dropped\n", record::to_text(gaps),
+             record::cause_of(gaps));
 }
 
 inline void remark_if_cut_short(const record::Reader& reader) {

@@ -5,6 +5,7 @@
 #include "cli/outputs.hpp"
 #include "fleet/earlier_fleet.hpp"
 #include "fleet/pooled/papers.hpp"
+#include "fleet/roll.hpp"
 #include "junit/junit.hpp"
 #include "os/output.hpp"
 #include "vehicle/input_error.hpp"
@@ -41,6 +42,19 @@ void require_no_other_job(const std::filesystem::path& out, const shard::Job& jo
     return;
   throw vehicle::InputError(
       fmt::format("{} holds another fleet or campaign; choose another --out", out.string()));
+}
+
+fleet::Verdicts failed_without_result(const std::vector<std::filesystem::path>& folders,
+                                      const shard::Merged& merged) {
+  fleet::Verdicts failed;
+  for (const std::filesystem::path& folder : folders) {
+    for (const std::uint64_t item : fleet::items_in(folder)) {
+      if (merged.results.contains(item)) continue;
+      const fleet::Line line = fleet::line_from_folder(item, folder / fleet::folder_name(item));
+      if (line.failed()) failed[fleet::folder_name(item)] = line.verdict();
+    }
+  }
+  return failed;
 }
 
 class MergeCommand : public Command {
@@ -81,7 +95,8 @@ class MergeCommand : public Command {
     if (!options_.junit.empty()) junit::prepare(options_.junit);
     if (!options_.programs_junit.empty()) junit::prepare(options_.programs_junit);
     const bool broken = merged.job.kind == "fleet"
-                            ? fleet::report(merged, out_, options_.junit, options_.gate) != 0
+                            ? fleet::report(merged, out_, options_.junit, options_.gate, {},
+                                            failed_without_result(folders, merged)) != 0
                             : !campaign::report(campaign::Suite(spec_of(merged)), merged, out_, options_);
     if (!merged.missing.empty())
       fmt::print("INCOMPLETE: missing shard {}\n", fmt::join(merged.missing, ", "));

@@ -4,11 +4,13 @@
 
 #include "cli/outputs.hpp"
 #include "cli/run_arguments.hpp"
+#include "disk/damage.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "sim/admission.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/recorded_parts.hpp"
+#include "vehicle/programs.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -21,6 +23,19 @@ void take_programs(vehicle::Vehicle& recorded, const vehicle::Vehicle& given) {
   }
   if (recorded.plant && given.plant && recorded.plant->fmu.has_value() == given.plant->fmu.has_value())
     recorded.plant->program = given.plant->program;
+}
+
+// The run may have been started in another working directory.
+void find_arguments(sim::RecordedPart& part) {
+  for (record::Input& input : part.provenance.inputs) {
+    const std::string there = part.outset.directory / input.file;
+    std::error_code unreadable;
+    if (input.role != "program" || there == input.file || !std::filesystem::exists(there, unreadable) ||
+        provenance::input(input.role, input.file).sha256 == input.sha256)
+      continue;
+    for_each_program(part.job.vehicle, [&](auto& words) { std::ranges::replace(words, input.file, there); });
+    input.file = there;
+  }
 }
 
 // The vehicle and scenario come from the record, and the programs from where they are now.
@@ -43,6 +58,13 @@ void name_doubts(std::span<const sim::RecordedPart> parts) {
       if (std::ranges::count(part.provenance.inputs, program.sha256, &record::Input::sha256) == 0)
         doubts.insert(program.file + " is not the file that it ran");
     }
+    for_each_program(part.job.vehicle, [&](const std::vector<std::string>& words) {
+      for (const record::Input& input : part.provenance.inputs) {
+        if (std::error_code unreadable;
+            std::ranges::count(words, input.file) != 0 && !std::filesystem::exists(input.file, unreadable))
+          doubts.insert(input.file + ", which a program was given, is not there");
+      }
+    });
   }
   for (const std::string& doubt : doubts)
     fmt::print(stderr, "kestrel: the replay may differ from the run: {}\n", doubt);
@@ -88,6 +110,10 @@ class ReplayCommand final : public Command {
     for (std::size_t part = 0; part < parts.size() && status <= kExitBroken; ++part) {
       if (sim::interrupted()) return status == kExitOk ? sim::kExitInterrupted : status;
       options[part].resume = part > 0;
+      options[part].earliest_restart = parts[part].outset.restart;
+      for_each_node(parts[part].outset.blank_disks, [&](NodeId node) {
+        disk::wipe(*disk::file_medium(disk::disk_folder(options[part].folder, node)));
+      });
       options[part].began = link::WallClock::now();
       status = run_vehicle(parts[part].job, options[part], given_);
     }
@@ -96,7 +122,8 @@ class ReplayCommand final : public Command {
 
  private:
   sim::RunOptions prepare(sim::RecordedPart& part) const {
-    if (!programs_.empty()) take_programs(part.job.vehicle, vehicle::load_vehicle(programs_));
+    programs_.empty() ? find_arguments(part)
+                      : take_programs(part.job.vehicle, vehicle::load_vehicle(programs_));
     given_.set_manner_of(part.job);
     sim::RunOptions options = given_.options(part.job);
     options.provenance = provenance_of(part);

@@ -110,10 +110,10 @@ class Comparer {
     }
     found_.unseen = unseen_.gaps();
     if (found_.unseen.empty()) return;
-    Both<record::HistoryDigest> digests;
+    Both<record::HistoryDigest> digests{record::HistoryDigest(vehicle(0)), record::HistoryDigest(vehicle(1))};
     for (const int side : {0, 1})
       runs_[side].replay(digests[side], {.attempts = false, .from = runs_[side].checkpoint_before(kNever)});
-    found_.digests_differ = digests[0].value() != digests[1].value();
+    found_.digests_differ = digests[0].differs_from(digests[1]);
   }
 
   // The usual case, which needs no look at each node.

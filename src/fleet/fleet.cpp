@@ -12,6 +12,7 @@
 #include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
 #include "link/launcher.hpp"
+#include "os/held_folder.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/progress_line.hpp"
 #include "store/run_folder.hpp"

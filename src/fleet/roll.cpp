@@ -89,7 +89,7 @@ Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& 
   const NodeSet holding_up = progress.holding_up;
   Line line{.item = item,
             .state = holding_up != 0 ? State::held : State::running,
-            .time_s = Seconds(Nanos{progress.elapsed_ns}).count(),
+            .time_s = Seconds(progress.vehicle_time.load()).count(),
             .accepted = progress.accepted,
             .refused = progress.refused,
             .violations = progress.violations,

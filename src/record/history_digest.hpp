@@ -8,9 +8,24 @@ namespace kestrel::record {
 
 class HistoryDigest final : public Observer {
  public:
-  [[nodiscard]] std::uint64_t value() const { return sum_; }
+  explicit HistoryDigest(const vehicle::Vehicle& vehicle) {
+    for (const vehicle::MessageClass& each : vehicle.classes) {
+      std::uint64_t& name = classes_.emplace_back();
+      for (const char letter : each.name) name = hash(name, static_cast<unsigned char>(letter));
+    }
+  }
+  [[nodiscard]] bool differs_from(const HistoryDigest& other) const {
+    return sum_ != other.sum_ || (details_ && other.details_ && details_ != other.details_);
+  }
+  void fill(Checkpoint& checkpoint) const {
+    checkpoint.digest = sum_;
+    checkpoint.details = details_;
+  }
 
-  void on_checkpoint(const Checkpoint& checkpoint) override { sum_ = checkpoint.digest; }
+  void on_checkpoint(const Checkpoint& checkpoint) override {
+    sum_ = checkpoint.digest;
+    details_ = checkpoint.details;
+  }
   void on_event(const Event& event) override {
     const std::uint64_t who = hash(micros(event.at), event.kind, event.node, event.life);
     const std::uint64_t what = event.kind == EventKind::submit   ? std::bit_cast<std::uint64_t>(event.data)
@@ -30,12 +45,22 @@ class HistoryDigest final : public Observer {
   void on_fault(const Fault& fault) override {
     sum_ += hash(micros(fault.at), micros(fault.until), fault.kind, fault.node, fault.buses, fault.side,
                  fault.frames, fault.disk);
+    const bool has_factor = fault.kind == FaultKind::surge || fault.kind == FaultKind::noise;
+    add_details(micros(fault.at), fault.kind, fault.node, fault.buses,
+                has_factor ? std::bit_cast<std::uint64_t>(fault.factor) : 0,
+                fault.class_index < 0 ? 0 : classes_.at(fault.class_index),
+                fault.kind == FaultKind::repair ? fault.ends : fault.kind, fault.lines_may_be_missing);
   }
   void on_segment(const SegmentLine& line) override {
     sum_ += hash(micros(line.at), line.kind, line.segment);
     if (line.kind == SegmentLine::Kind::fault) on_fault(line.fault);
     if (line.kind == SegmentLine::Kind::frame)
       sum_ += hash(micros(line.at), line.frame.id, std::bit_cast<std::uint64_t>(line.frame.data));
+    if (line.kind > SegmentLine::Kind::error) return;
+    const can::Frame& frame = line.frame;
+    add_details(micros(line.at), line.segment, micros(line.since), frame.id, frame.extended, frame.remote,
+                frame.dlc, std::bit_cast<std::uint64_t>(frame.data), line.senders,
+                line.kind == SegmentLine::Kind::frame ? line.receivers : static_cast<NodeSet>(line.error));
   }
 
  private:
@@ -49,8 +74,14 @@ class HistoryDigest final : public Observer {
     ((value = (value ^ static_cast<std::uint64_t>(words)) * kOdd, value ^= value >> 32), ...);
     return value;
   }
+  void add_details(auto... words) {
+    if (details_) *details_ += hash(words...);
+  }
 
+  std::vector<std::uint64_t> classes_;  // their names, hashed
   std::uint64_t sum_ = 0;
+  // Of the other fields of faults and of segments' lines. A checkpoint of 0.6.0 has no such sum.
+  std::optional<std::uint64_t> details_ = 0;
 };
 
 }  // namespace kestrel::record

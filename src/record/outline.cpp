@@ -70,6 +70,10 @@ std::string to_text(std::span<const Gap> gaps) {
   return fmt::to_string(fmt::join(each, " and "));
 }
 
+std::string_view cause_of(std::span<const Gap> gaps) {
+  return std::ranges::any_of(gaps, &Gap::uncopied) ? "--keep, or copying a running vehicle," : "--keep";
+}
+
 bool Outline::needs_text(ChunkKind kind) {
   return kind == ChunkKind::info || kind == ChunkKind::end || kind == ChunkKind::lives ||
          kind == ChunkKind::findings;
@@ -119,7 +123,8 @@ void Outline::add_info(Nanos to, std::string_view text) {
   lineage_is_latest = !info.lineage.empty();
   if (lineage_is_latest) lineage = info.lineage;
   parts.push_back({info.provenance.version, parts.empty() ? Nanos{0} : parts.back().to, false,
-                   info.program_failures, lineage.size(), info.vehicle.urgent_deadline()});
+                   info.program_failures, lineage.size(), info.vehicle.urgent_deadline(),
+                   info.vehicle.protected_deadline()});
 
   const Nanos from = starts.empty() ? Nanos{0} : starts.back().to;
   if (!amends && lineage_is_latest && !starts.empty())
@@ -140,9 +145,14 @@ std::vector<RunInfo> Outline::infos() const {
 }
 
 void Outline::drop(const Gap& gap) {
-  if (gaps.empty() || gaps.back().end != gap.first) return gaps.push_back(gap);
-  gaps.back().end = gap.end;
-  gaps.back().to = gap.to;
+  const auto first = std::ranges::lower_bound(gaps, gap.first, {}, &Gap::end);
+  const auto end = std::ranges::upper_bound(gaps, gap.end, {}, &Gap::first);
+  Gap all = gap;
+  for (const Gap& one : std::ranges::subrange(first, end)) {
+    all = {std::min(all.first, one.first), std::max(all.end, one.end), std::min(all.from, one.from),
+           std::max(all.to, one.to), all.uncopied || one.uncopied};
+  }
+  gaps.insert(gaps.erase(first, end), all);
 }
 
 Volume Outline::kept_from(Volume first) const {

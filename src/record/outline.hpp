@@ -37,7 +37,6 @@ struct Outline {
   // Of all the parts, finished or not.
   [[nodiscard]] std::vector<ProgramFailure> program_failures() const;
 
-  // It lies past all that have been dropped before.
   void drop(const Gap& gap);
   // That volume or, if it has been dropped, the next that has not.
   [[nodiscard]] Volume kept_from(Volume first) const;

@@ -15,13 +15,16 @@
 namespace kestrel::record {
 namespace {
 
-// More than a killed part can have run on past its record, even if its machine lost power.
-constexpr Nanos kPastAnyLoss = std::chrono::seconds(1);
-
 Nanos start_of(ChunkReader volume) {
   const auto header = volume.next();
   if (!header) throw_damaged("one of its volumes is empty");
   return header->from;
+}
+
+Nanos end_of(ChunkReader volume) {
+  Nanos end{};
+  while (const auto header = volume.next()) end = header->kind == ChunkKind::history ? header->to : end;
+  return end;
 }
 
 // A fleet's folder has no record of its own. That of a shard need not have the first vehicle.
@@ -75,6 +78,32 @@ Reader::Reader(const std::filesystem::path& directory)
   info_ = parse_run_info(outline_.starts.back().info);
   info_.lineage = outline_.lineage;
   info_.first_nodes = outline_.first_nodes;
+  if (outline_.volume > 0) note_uncopied_volumes();
+}
+
+// A run begins and drops volumes while it is being copied, so a copy may lack some. It breaks off in its
+// newest volume. If it is resumed, the next outline has those gaps.
+void Reader::note_uncopied_volumes() {
+  const Nanos newest_from = start_of(newest_);
+  const auto breaks_off = [&](const Start& start) { return start.end.empty() && start.to >= newest_from; };
+  if (std::ranges::none_of(outline_.starts, breaks_off)) return;
+  std::set<Volume> there = volumes_in(directory_);
+  there.insert(outline_.volume);
+  const auto chunks_of = [&](Volume volume) {
+    return volume == outline_.volume ? newest_ : ChunkReader(volume_file(directory_, volume));
+  };
+  Volume first = 0;
+  for (const Volume end : there) {
+    if (end > outline_.volume || outline_.kept_from(end) != end) continue;
+    try {
+      if (outline_.kept_from(first) != end)
+        outline_.drop({first, end, first == 0 ? Nanos{0} : end_of(chunks_of(first - 1)),
+                       start_of(chunks_of(end)), true});
+    } catch (const vehicle::InputError&) {
+      return;  // whoever reads there meets the damage, or finds that a live run has moved on
+    }
+    first = end + 1;
+  }
 }
 
 Extent Reader::extent() const {

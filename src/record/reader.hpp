@@ -10,6 +10,9 @@
 
 namespace kestrel::record {
 
+// More than a killed part can have run on past its record, even if its machine lost power.
+inline constexpr Nanos kPastAnyLoss = std::chrono::seconds(1);
+
 // How much of the record is whole, and how far in bus time that reaches.
 struct Extent {
   std::uintmax_t bytes = 0;  // of the newest volume
@@ -70,6 +73,7 @@ class Reader {
  private:
   friend class Playback;
 
+  void note_uncopied_volumes();
   // That volume or, if it has been dropped, the next that has not.
   [[nodiscard]] std::pair<Volume, ChunkReader> open(Volume volume) const;
   // The one that holds that time, or would if it had not been dropped.

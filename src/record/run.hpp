@@ -79,8 +79,9 @@ struct Part {
   std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
   std::size_t words = 0;                           // of its lineage
   Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
+  Nanos protected_deadline{};                      // likewise; 0 in an outline of 0.6.0
 
-  KESTREL_SAVED(version, to, finished, program_failures, words, urgent_deadline);
+  KESTREL_SAVED(version, to, finished, program_failures, words, urgent_deadline, protected_deadline);
 };
 
 // A long record is cut into files, which count from 0.
@@ -92,12 +93,15 @@ struct Gap {
   Volume end = 0;
   Nanos from{};
   Nanos to{};
+  bool uncopied = false;  // some were not dropped, but are missing from a copy of a run that was going on
 
-  KESTREL_SAVED(first, end, from, to);
+  KESTREL_SAVED(first, end, from, to, uncopied);
 };
 
 // Such as "0.000 to 56.000 s and 58.000 to 90.000 s".
 std::string to_text(std::span<const Gap> gaps);
+// As in "--keep dropped".
+std::string_view cause_of(std::span<const Gap> gaps);
 
 // Written when a run ends in good order.
 struct RunEnd {

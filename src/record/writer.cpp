@@ -22,7 +22,7 @@ constexpr Nanos kChunkLength = std::chrono::milliseconds(250);
 // What the record itself puts in a checkpoint.
 struct Carried final : Observer {
   Carried(const RunInfo& info, const std::optional<Reader>& earlier)
-      : lives(earlier ? earlier->info().first_nodes : info.vehicle.all_nodes()) {
+      : lives(earlier ? earlier->info().first_nodes : info.vehicle.all_nodes()), digest(info.vehicle) {
     if (earlier) earlier->replay(*this, {.attempts = false, .from = earlier->checkpoint_before(kNever)});
   }
   void on_checkpoint(const Checkpoint& checkpoint) override {
@@ -92,7 +92,7 @@ struct Writer::State {
     checkpoint.at = from;
     checkpoint.lives = carried.lives.named;
     checkpoint.begun = carried.lives.begun;
-    checkpoint.digest = carried.digest.value();
+    carried.digest.fill(checkpoint);
     keeping.value().fill(checkpoint);
     return checkpoint;
   }

@@ -143,6 +143,7 @@ void Console::publish(Progress& progress, Nanos elapsed, bool stopped) {
     gauges_due_ = elapsed + kGaugePeriod;
   }
   progress.elapsed_ns = elapsed.count();
+  progress.vehicle_time = simulation_.vehicle_time();
   progress.accepted = so_far.tally.accepted;
   progress.refused = so_far.tally.refused;
   progress.violations = so_far.violations();

@@ -11,7 +11,7 @@
 
 namespace kestrel::sim {
 
-Journal::Journal(const std::filesystem::path& folder, std::string part, const Job& job)
+Journal::Journal(const std::filesystem::path& folder, std::string part, const Job& job, const Outset& outset)
     : path_(folder / store::kJournalFile),
       file_(
           os::checked(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666), path_.c_str())),
@@ -23,7 +23,11 @@ Journal::Journal(const std::filesystem::path& folder, std::string part, const Jo
   std::ifstream lines(path_);
   for (std::string line; std::getline(lines, line).good();) whole += std::ssize(line) + 1;
   if (lines.eof()) os::checked(::ftruncate(file_.get(), whole), path_.c_str());
-  append({{"duration_ns", duration_.count()}}, false);
+  nlohmann::ordered_json first{{"duration_ns", duration_.count()}};
+  if (outset.restart != Nanos{0}) first["restart_ns"] = outset.restart.count();
+  if (outset.blank_disks != 0) first["blank_disks"] = outset.blank_disks;
+  if (!outset.directory.empty()) first["directory"] = outset.directory.string();
+  append(std::move(first), false);
 }
 
 void Journal::add(const Intrusion& intrusion) {
@@ -44,7 +48,8 @@ void Journal::set_inexact() {
 
 void Journal::append(nlohmann::ordered_json line, bool synced) {
   line["part"] = part_;
-  os::checked(::dprintf(file_.get(), "%s\n", line.dump().c_str()), path_.c_str());
+  const std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);  // for paths
+  os::checked(::dprintf(file_.get(), "%s\n", text.c_str()), path_.c_str());
   if (synced) os::checked(::fdatasync(file_.get()), path_.c_str());
 }
 
@@ -58,6 +63,9 @@ std::map<std::string, JournalPart> read_journal(const std::filesystem::path& fol
       const auto line = nlohmann::json::parse(text);
       JournalPart& part = parts[line.at("part")];
       part.duration = Nanos{line.value("duration_ns", part.duration.count())};
+      part.outset = {Nanos{line.value("restart_ns", part.outset.restart.count())},
+                     line.value("blank_disks", part.outset.blank_disks),
+                     line.value("directory", part.outset.directory.string())};
       part.inexact |= line.contains("inexact");
       if (!line.contains("fault")) continue;
       part.entries.push_back({line.at("fault"), Nanos{line.at("at_ns").get<std::int64_t>()}, {}});

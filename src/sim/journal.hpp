@@ -9,11 +9,18 @@
 
 namespace kestrel::sim {
 
+// How a part began, beyond what its job says.
+struct Outset {
+  Nanos restart{};                    // when the power returned
+  NodeSet blank_disks = 0;            // of a resumed run
+  std::filesystem::path directory{};  // the working one, if the programs were given files by relative paths
+};
+
 // The calls throw std::system_error if the file cannot be written.
 class Journal {
  public:
   // `part` is the last word of the run's lineage.
-  Journal(const std::filesystem::path& folder, std::string part, const Job& job);
+  Journal(const std::filesystem::path& folder, std::string part, const Job& job, const Outset& outset);
 
   // Synced, so that the record never has a fault that the journal lacks.
   void add(const Intrusion& intrusion);
@@ -40,6 +47,7 @@ struct JournalPart {
     std::optional<std::uint32_t> mishap_in_life;
   };
   Nanos duration{};
+  Outset outset;
   bool inexact = false;
   std::vector<Entry> entries;
 };

@@ -90,10 +90,13 @@ int run(const Job& job, const RunOptions& options) {
   os::FileLock lock = exists(store::mark_of(options.folder, "run"))
                           ? store::lock_folder(options.folder, "run")
                           : os::FileLock();
+  // At once, so that those who ask can tell that a run is starting.
+  std::optional<link::Acceptor> acceptor;
+  if (lock) acceptor.emplace(options.folder);
   const Admission admission = admit(job, options);
   claim.emplace(options.folder, "run");
   if (!lock) lock = store::lock_folder(options.folder, "run");
-  std::optional<link::Acceptor> acceptor(options.folder);
+  if (!acceptor) acceptor.emplace(options.folder);
   std::string token;
   std::string address;
   if (!options.listen.empty() || options.nodes == Nodes::tcp) {

@@ -27,7 +27,8 @@ inline constexpr Nanos kFarBehind = std::chrono::milliseconds(300);
 
 // In memory that a bus process shares with its fleet.
 struct Progress {
-  std::atomic<std::int64_t> elapsed_ns;
+  std::atomic<std::int64_t> elapsed_ns;  // in this part
+  std::atomic<Nanos> vehicle_time;
   std::atomic<std::int64_t> lag_ns;
   std::atomic<std::uint64_t> accepted;
   std::atomic<std::uint64_t> refused;
@@ -63,8 +64,9 @@ struct RunOptions {
   std::string listen;                        // HOST:PORT, for TCP peers
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
-  NodeSet debugged = 0;    // these may hold up the bus for as long as they like
-  Nanos stop_at = kNever;  // the vehicle time at which to hold it
+  NodeSet debugged = 0;      // these may hold up the bus for as long as they like
+  Nanos stop_at = kNever;    // the vehicle time at which to hold it
+  Nanos earliest_restart{};  // of a resume that is replayed
   // If there are any, it runs only when and where `progress` grants.
   std::span<SharedCore> shared_cores{};
   // A shell command that runs that job from its files, if it has any.

@@ -47,15 +47,22 @@ RecordedPart part_of(const PartChunks& part, const JournalPart& journal) {
   }
   duration = std::max<Nanos>(duration, std::chrono::milliseconds(1));
   bool inexact = journal.inexact;
+  NodeSet blank = journal.outset.blank_disks;
   for (const JournalPart::Entry& entry : journal.entries) {
     Intrusion intrusion{vehicle::parse_fault(entry.fault, job.vehicle), entry.mishap_in_life};
     intrusion.fault.at = entry.at;
     if (intrusion.recurs(job.vehicle, part.end ? part.end->program_failures : info.program_failures))
       continue;
+    // The outset has that.
+    if (entry.mishap_in_life && intrusion.fault.kind == vehicle::FaultKind::restart &&
+        contains(blank, intrusion.fault.node)) {
+      blank &= ~only(intrusion.fault.node);
+      continue;
+    }
     job.injections.push_back(intrusion.fault);
     inexact |= intrusion.mishap_in_life.has_value();
   }
-  return {std::move(job), info.provenance, part.to, part.end.has_value(), inexact};
+  return {std::move(job), info.provenance, part.to, part.end.has_value(), inexact, journal.outset};
 }
 
 }  // namespace
@@ -73,6 +80,10 @@ std::vector<RecordedPart> recorded_parts(const std::filesystem::path& folder) {
                       "of 0.5.0 or earlier, use the `replay` command in its summary.json",
                       (folder / store::kJournalFile).string()));
     }
+    // A journal of 0.6.0 does not say.
+    if (Nanos& restart = journal[word].outset.restart;
+        restart == Nanos{0} && !word.empty() && !parts.empty() && !parts.back().finished)
+      restart = part.from + record::kPastAnyLoss;
     parts.push_back(part_of(part, journal[word]));
   }
   return parts;

@@ -1,6 +1,7 @@
 // What a run's folder says of how to run it again.
 #pragma once
 
+#include "sim/journal.hpp"
 #include "sim/simulation.hpp"
 
 namespace kestrel::sim {
@@ -12,6 +13,7 @@ struct RecordedPart {
   Nanos to{};             // the vehicle time at which its record ends
   bool finished = false;  // or else it was killed, or is still going
   bool inexact = false;   // something befell it that no job can say
+  Outset outset{};
 };
 
 // Throws vehicle::InputError if the folder is not a run's, or lacks the faults that were injected.

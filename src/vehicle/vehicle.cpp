@@ -29,10 +29,14 @@ Nanos Vehicle::urgent_deadline() const {
   return kNever;
 }
 
-bool Vehicle::is_protected(int class_index) const {
-  const Nanos deadline = classes[class_index].deadline;
+Nanos Vehicle::protected_deadline() const {
   const std::optional<int> slowest = find_class(bound.protect);
-  return deadline < kAlwaysProtectedBits * bit_time() || (slowest && deadline <= classes[*slowest].deadline);
+  return std::max<Nanos>(kAlwaysProtectedBits * bit_time() - Nanos{1},
+                         slowest ? classes[*slowest].deadline : Nanos{0});
+}
+
+bool Vehicle::is_protected(int class_index) const {
+  return classes[class_index].deadline <= protected_deadline();
 }
 
 NodeSet Vehicle::computers() const {

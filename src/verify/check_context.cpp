@@ -32,6 +32,18 @@ CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use, reco
   verdict.streams.resize(vehicle.streams.size());
 }
 
+bool CheckContext::was_protected(StreamId stream, Nanos at) const {
+  const auto part = parts.lower_bound(floor<std::chrono::microseconds>(at));
+  const bool recorded = part != parts.end() && part->second.protected_deadline != Nanos{0};
+  return vehicle.deadline(vehicle.streams[stream]) <=
+         (recorded ? part->second.protected_deadline : vehicle.protected_deadline());
+}
+
+bool CheckContext::breaks_off_at(Nanos at) const {
+  const auto part = parts.find(floor<std::chrono::microseconds>(at));
+  return part != parts.end() && !part->second.finished;
+}
+
 void CheckContext::pass_limit(Nanos at, std::string limit) {
   if (!verdict.passed_limit || at < verdict.passed_limit->at) verdict.passed_limit = {at, std::move(limit)};
 }

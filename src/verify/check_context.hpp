@@ -43,9 +43,12 @@ struct CheckContext {
   // Whether Timeliness is promised to a stream over all of a stretch.
   [[nodiscard]] bool timely(StreamId stream, Nanos from, Nanos to) const {
     return vehicle.hardware.promises_times() && situation.timely(from, to) && rates.kept(stream, from, to) &&
-           (!scarcity.ever() || !scarcity.excuses(from, to) ||
-            vehicle.is_protected(vehicle.streams[stream].class_index));
+           (!scarcity.ever() || !scarcity.excuses(from, to) || was_protected(stream, from));
   }
+  // By the vehicle that was running then.
+  [[nodiscard]] bool was_protected(StreamId stream, Nanos at) const;
+  // Whether the record of a part that was killed, or copied as it ran, ends then.
+  [[nodiscard]] bool breaks_off_at(Nanos at) const;
   // The run is past a stated limit of "always" from then on.
   void pass_limit(Nanos at, std::string limit);
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "disk/agreed_log.hpp"
+#include "disk/disk_log.hpp"
 #include "record/bodies.hpp"
 
 namespace kestrel::verify {
@@ -23,7 +24,17 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
   };
-  return {scan, (*opened)->retained_from(), {}, [disks] { return disk::AgreedLog(disks).retained_from(); }};
+  const auto written_until = [disks] {
+    std::chrono::seconds date{};
+    for (const auto& medium : disks)
+      date = std::max(date, disk::DiskLog(medium, {.read_only = true, .trusts_catalogues = true}).date());
+    return date + std::chrono::seconds(1);
+  };
+  return {scan,
+          (*opened)->retained_from(),
+          {},
+          [disks] { return disk::AgreedLog(disks).retained_from(); },
+          written_until};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {

@@ -129,8 +129,10 @@ void Durability::report(Promise promise, const char* check, const BlockDigests::
 record::Position Durability::first_promised(const RecoveredLog& log) const {
   const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
   if (!retention) return 0;
-  const auto oldest =
-      young_.first_from(std::max(context_->situation.now(), context_->ran_until) - *retention);
+  Nanos until = std::max(context_->situation.now(), context_->ran_until);
+  if (context_->ran_until > context_->situation.now() && log.written_until)
+    until = std::max(until, log.written_until());
+  const auto oldest = young_.first_from(until - *retention);
   const bool kept = !oldest || log.retained_earlier.value_or(log.retained_from) <= *oldest;
   return kept ? log.retained_from : *oldest;
 }

@@ -17,6 +17,8 @@ struct RecoveredLog {
   std::optional<record::Position> retained_earlier{};
   // Reads it afresh, since they may also move on during a scan.
   std::function<record::Position()> retained_now{};
+  // By the dates on the disks, which in a backup may be newer than the record.
+  std::function<Nanos()> written_until{};
 };
 
 }  // namespace kestrel::verify

@@ -31,7 +31,7 @@ class Refill {
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,
                        correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_, disk_faults_,
-                       reported_, next_due_);
+                       reported_, unlisted_, next_due_);
 
  private:
   using Position = record::Position;
@@ -44,6 +44,7 @@ class Refill {
 
   void take_delivered(NodeId node);
   void take_accepted(Position first, Position end);
+  void take_unrecorded();
   // What the ideal refill takes next, if there is anything.
   [[nodiscard]] std::optional<Position> next_to_copy() const;
   // A full disk refuses the write, so the entry only waits for it in memory.
@@ -80,6 +81,7 @@ class Refill {
   std::array<Position, kMaxNodes> lost_below_{};
   bool disk_faults_ = false;  // there have been some
   bool reported_ = false;     // disks say what they hold. They did not up to 0.5.0, and do not in a history.
+  NodeSet unlisted_ = 0;      // computers that have not listed their disks since the record broke off
   Nanos next_due_ = kNever;
 };
 

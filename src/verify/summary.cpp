@@ -388,9 +388,8 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     breached = true;
   }
   if (!verdict.dropped.empty()) {
-    text +=
-        fmt::format("This covers the whole run. --keep dropped {} from the record, after it was checked.\n",
-                    record::to_text(verdict.dropped));
+    text += fmt::format("This covers the whole run. {} dropped {} from the record, after it was checked.\n",
+                        record::cause_of(verdict.dropped), record::to_text(verdict.dropped));
   }
   if (breached && !info.replay_command.empty()) text += fmt::format("Replay with: {}\n", info.replay_command);
   return text + last_line(info, verdict);

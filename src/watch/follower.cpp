@@ -13,14 +13,23 @@ constexpr std::chrono::milliseconds kPollPeriod{100};
 // The bus of a run on another machine cannot be seen, so only a record that stands still shows that it died.
 constexpr std::chrono::seconds kLongestQuiet{2};
 
-// It waits while the bus is starting, stopped or winding up.
-bool has_bus(const std::filesystem::path& folder) {
+enum class Bus : std::uint8_t { none, starting_or_ending, under_way };
+
+// It waits while the bus is stopped.
+Bus bus_of(const std::filesystem::path& folder) {
   try {
     status_of(folder);
-    return true;
+    return Bus::under_way;
   } catch (const link::LinkError& error) {
-    return !means_no_bus(error);
+    return means_no_bus(error) ? Bus::none : Bus::starting_or_ending;
   }
+}
+
+// Nothing if there is no record, as while an earlier run is being set aside.
+std::optional<record::Lineage> lineage_in(const std::filesystem::path& folder) try {
+  return record::Reader(folder).info().lineage;
+} catch (const vehicle::InputError&) {
+  return std::nullopt;
 }
 
 void pass_on_stretch(record::Observer& observer, Nanos from, Nanos until) {
@@ -48,11 +57,13 @@ struct EndedStretches final : record::Observer {
 
 Follower::Follower(std::filesystem::path folder) : folder_(std::move(folder)) {
   const link::WallClock::time_point end = link::WallClock::now() + kPatienceAtStart;
-  while ((has_bus(folder_) || link::WallClock::now() < end) &&
-         !record::has_begun(folder_ / record::kRecordFile)) {
-    mirror_ = fleet::pooled::Mirror::of(folder_);
-    if (mirror_) break;
-    std::this_thread::sleep_for(kPollPeriod);
+  // A record that is there already may be of an earlier run or part than the one that is starting.
+  for (const auto earlier = lineage_in(folder_);; std::this_thread::sleep_for(kPollPeriod)) {
+    const Bus bus = bus_of(folder_);
+    const auto lineage = lineage_in(folder_);
+    if (lineage && (bus == Bus::under_way || lineage != earlier)) break;
+    if (!lineage) mirror_ = fleet::pooled::Mirror::of(folder_);
+    if (mirror_ || (bus == Bus::none && link::WallClock::now() >= end)) break;
   }
   reader_ = mirror_ ? mirror_->await_more() : std::make_unique<record::Reader>(folder_);
 }
@@ -83,7 +94,7 @@ bool Follower::await_more() {
   for (link::WallClock::time_point quiet_from = link::WallClock::now(); !read_.finished;) {
     std::this_thread::sleep_for(kPollPeriod);
     const bool quiet = link::WallClock::now() - quiet_from > kLongestQuiet;
-    const bool dead = quiet && !has_bus(folder_);
+    const bool dead = quiet && bus_of(folder_) == Bus::none;
     if (quiet) quiet_from = link::WallClock::now();
     auto latest = std::make_unique<record::Reader>(folder_);
     if (latest->info().lineage != reader_->info().lineage)

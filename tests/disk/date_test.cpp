@@ -37,6 +37,22 @@ TEST(Date, ACopyThatIsCutAtAnyByteHasTheDateOfItsLastEntry) {
   }
 }
 
+TEST(Date, DoesNotCommissionADiskWhoseFirstSyncIsTornAtAnyByte) {
+  const auto medium = memory_medium();
+  {
+    DiskLog log(medium, {.clock = [] { return Nanos{5s}; }});
+    const Entry entry = Entry::message(1, Buffer(8, 7));
+    log.close({3, 5});
+    log.write(9, {&entry, 1});
+    log.sync();
+    ASSERT_TRUE(log.finish_sync());
+  }
+  for (std::size_t size = medium->size(0); size-- > 0;) {
+    medium->truncate(0, size);
+    EXPECT_TRUE(DiskLog(medium).blank()) << size;
+  }
+}
+
 TEST(Date, IsNeitherHeldNorClosed) {
   const DiskLog log(dated_disk(60, {.segment_bytes = 500}));
   EXPECT_EQ(log.date(), 7s);

@@ -200,3 +200,56 @@ def test_a_computer_that_can_get_no_lock_flies_on_and_writes_nothing(kestrel, ou
     without_fc_a.interrupt()
     assert files_in(out / "disks/node-00") == before
     assert "will not be written" in without_fc_a.output() and "sync_fail" in without_fc_a.output()
+
+
+@COMMANDS
+@pytest.mark.parametrize("far", [False, True], ids=["near", "far"])
+def test_a_move_that_is_killed_at_any_step_is_undone_by_the_next_command(
+    kestrel, fly, out, tmp_path, request, command, far
+):
+    fly(command, "--in-process")
+    whole = files_in(out)
+    if far:
+        (out / "earlier").symlink_to(request.getfixturevalue("other_volume"))
+    shim = os.environ | preload("killing_move", tmp_path)
+    for step in range(2, 200):  # the first gives the note its name
+        fly(command, "--in-process", status=-9, env=shim | {"KILL_AT": str(step)})
+        if not list(out.glob("moving-*")):
+            break
+        assert "unfinished" in kestrel("check", out / "earlier/001", status=2).stderr
+        assert "cut short" in kestrel("check", out if command == ["run"] else out / "vehicle-002").stderr
+        assert files_in(out) == whole and not list(out.glob("earlier/*")), step
+    assert step > 6 and files_in(out / "earlier/001") == whole
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+@pytest.mark.parametrize("command", [["run"], ["run", "--in-process"], ["fleet", "--vehicles", 1]], ids=str)
+def test_a_held_run_whose_folder_is_gone_leaves_the_next_one_alone(
+    kestrel, binary, six, fly, out, tmp_path, command, deleted
+):
+    words = [*command, six, "--realtime", "--duration", 3600, "--keep", 1, "--out", out]
+    with Running(binary, words, out, tmp_path / "log") as first:
+        vehicle = out / "vehicle-001" if "fleet" in command else out
+        eventually(lambda: kestrel("step", vehicle, 0.9, status=None).returncode == 0, "a hold")
+        shutil.rmtree(out) if deleted else out.rename(tmp_path / "moved")
+        fly(command, "--seed", 9)
+        second = files_in(out)
+        first.process.terminate()
+        first.wait(2)
+        assert "moved or deleted" in first.output()
+    assert files_in(out) == second
+
+
+def test_a_campaign_that_ends_early_keeps_its_folders_summary_as_a_baseline(
+    kestrel, heater, environment, out
+):
+    vehicle = heater("pass")
+    campaign = ["campaign", vehicle, "--seeds", 2, "--no-random-faults", "--duration", 0.1, "--out", out]
+    kestrel(*campaign, env=environment)
+    program = vehicle.with_name("heater.py")
+    program.chmod(0o644)
+    kestrel(*campaign, "--baseline", out, env=environment, status=2)
+    assert not (out / "summary.json").exists()
+    program.chmod(0o755)
+    assert "had 2 of the same runs" in kestrel(*campaign, "--baseline", out, env=environment).stdout
+    assert not (out / "earlier-summary.json").exists()

@@ -1,0 +1,75 @@
+"""Copies of a running vehicle, made file by file. Holding the run fixes how long each file takes."""
+
+import contextlib
+import shutil
+
+import pytest
+from running import Running, eventually
+from runs import json_lines, summary_of
+
+
+@pytest.fixture
+def held(kestrel, binary, tmp_path):
+    """held(VEHICLE, SECONDS, OPTIONS...) gives copy(AT, NAMES...), which copies to tmp_path / "backup"."""
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    reached = [0.5]
+
+    def copy(at, *names):
+        if at > reached[-1]:
+            kestrel("step", run, "--to", at)
+            reached.append(at)
+        backup.mkdir(exist_ok=True)
+        for name in names:
+            (shutil.copytree if (run / name).is_dir() else shutil.copy)(run / name, backup / name)
+        return backup
+
+    with contextlib.ExitStack() as stack:
+
+        def begin(vehicle, seconds, *options):
+            kestrel("run", vehicle, "--duration", seconds, "--in-process", "--out", tmp_path / "first")
+            words = ["replay", tmp_path / "first", "--in-process", "--stop-at", 0.5, *options, "--out", run]
+            live = stack.enter_context(Running(binary, words, run, tmp_path / "log"))
+            eventually(lambda: (live.status() or {}).get("stopped"), "a hold")
+            return copy
+
+        yield begin
+
+
+@pytest.mark.parametrize("order", [("record.kr", "record.d"), ("record.d", "record.kr")], ids=str)
+@pytest.mark.parametrize("takes_s", [1.2, 2.5, 6])
+def test_volumes_that_a_copy_missed_are_a_gap(kestrel, six, held, order, takes_s):
+    copy = held(six, 13, "--keep", 3)
+    copy(6.4, order[0], "injections.jsonl", "id")
+    backup = copy(6.4 + takes_s, order[1], "disks")
+    assert "copying a running vehicle" in kestrel("history", backup, "--event", "view").stderr
+    kestrel("report", backup)
+    for seconds, keep in (0.1, 100), (1.2, 8), (3, 1):
+        kestrel("check", backup)
+        kestrel(
+            "run", six, "--duration", seconds, "--keep", keep, "--in-process", "--resume", "--out", backup
+        )
+    assert "copying a running vehicle" in kestrel("check", backup).stdout
+
+
+def test_what_newer_disks_have_dropped_is_not_called_lost(kestrel, six, held, tmp_path):
+    vehicle = tmp_path / "limited.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 20\n")
+    copy = held(vehicle, 57)
+    copy(35, "record.kr")
+    backup = copy(56, "disks")
+    assert not (backup / "disks/node-00/00000000.klog").exists()
+    kestrel("check", backup)
+
+
+@pytest.mark.parametrize("takes_s", [0.02, 0.05, 0.1, 0.3, 2])
+def test_disks_that_were_copied_one_after_another_resume_without_a_breach(kestrel, six, held, takes_s):
+    copy = held(six, 1.1 + 3 * takes_s)
+    copy(1, "record.kr", "injections.jsonl", "id")
+    for node in range(3):
+        backup = copy(1 + (node + 1) * takes_s, f"disks/node-0{node}")
+    log = kestrel("log", backup).stdout
+    kestrel("run", six, "--duration", 3, "--in-process", "--resume", "--out", backup)
+    kestrel("check", backup)
+    assert kestrel("log", backup).stdout.startswith(log)
+    kinds = {line["kind"] for line in json_lines(kestrel("history", backup, "--event", "fault").stdout)}
+    assert "scarce" in kinds or summary_of(backup)["refused"] == 0
