@@ -155,7 +155,9 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
   job.unsent = unsent_files(job);
 }
 
-std::string file_left_behind(const Job& job, const std::string& failure) {
+std::string file_left_behind(const Job& job, std::string failure) {
+  // After an arrow, Python names the target of a rename or a link, which need not have existed.
+  failure.resize(std::min(failure.size(), failure.find(" -> ")));
   if (failure.find(std::strerror(ENOENT)) == std::string::npos &&
       failure.find("FileNotFoundError") == std::string::npos)
     return {};

@@ -19,7 +19,7 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
 
 // On the submitter's machine. If a program's failure says that it missed a file which is here, but which the
 // job lacks: a message that says so. Otherwise empty.
-std::string file_left_behind(const Job& job, const std::string& failure);
+std::string file_left_behind(const Job& job, std::string failure);
 
 // For a runner: the programs, with the paths of their copies. It may add to the PATH.
 vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs);

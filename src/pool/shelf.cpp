@@ -56,7 +56,7 @@ std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json 
   request["folder"] = folder.path;
   std::string answer;
   attempt([&] {
-    answer = insist(kLongestElection,
+    answer = insist(folder.patience,
                     [&] { return connection.request(shelf_subject(folder.machine), cbor_of(request)); });
   });
   if (answer.empty()) throw Unavailable(fmt::format("{} does not answer", folder.machine));

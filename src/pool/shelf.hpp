@@ -13,6 +13,7 @@ inline constexpr const char* kShelf = "shelf";
 struct RemoteFolder {
   std::string machine;  // as its heartbeat names it
   std::string path;     // from the worker's folder, on its shelf or among a job's files
+  Clock::duration patience = kLongestElection;  // for each request; it does not travel
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteFolder, machine, path)
 

@@ -286,6 +286,17 @@ std::optional<Control::Settled> Control::settled_part(std::uint64_t item) {
   return std::nullopt;
 }
 
+Nanos Control::settled_time(std::uint64_t item, const std::string& flight) {
+  const Journal journal = read_logbook(folder_, item).journal;
+  Nanos to = kLongAgo;
+  for (const Beacon& copy : copies_of(item)) {
+    const Checkpoint& reached = copy.deed.checkpoint;
+    if (reached.flight == flight && !reached.has_missed_one_of(journal))
+      to = std::max(to, Nanos{reached.vehicle_ns});
+  }
+  return to;
+}
+
 std::string Control::inspect(const pool::RemoteFolder& folder, const std::string& question) const {
   try {
     return pool::inspect(client_->connection(), folder, question);

@@ -35,6 +35,8 @@ class Control {
   };
   // Empty while it has no owner. It also throws pool::Unavailable.
   std::optional<Settled> settled_part(std::uint64_t item);
+  // The same time for a flight that may be over, as far as the other copies have heard.
+  Nanos settled_time(std::uint64_t item, const std::string& flight);
   [[nodiscard]] pool::Connection& connection() const { return client_->connection(); }
   // See pool::Inspect. Threads may call this at once.
   [[nodiscard]] std::string inspect(const pool::RemoteFolder& folder, const std::string& question) const;

@@ -28,50 +28,65 @@ std::unique_ptr<Mirror> Mirror::of(const fs::path& run) {
 }
 
 Mirror::Mirror(fs::path fleet, std::uint64_t item) : fleet_(std::move(fleet)), item_(item), control_(fleet_) {
-  // It takes over the folder of any that was killed.
-  for (int number = 1; !lock_ || !lock_.try_lock(os::Sharing::alone); ++number) {
-    folder_ = papers_in(fleet_) / fmt::format("mirror-{}", number);
-    lock_ = os::FileLock(folder_.string() + ".lock");
-  }
+  std::tie(top_, lock_) = claim_mirror_folder(fleet_);
 }
 
 Mirror::~Mirror() {
   std::error_code left;  // until the papers go
-  fs::remove_all(folder_, left);
+  for (const char* suffix : {"", ".lock"}) fs::remove_all(top_.string() + suffix, left);
 }
 
 std::unique_ptr<record::Reader> Mirror::await_more() {
-  for (;; std::this_thread::sleep_for(kPollPeriod)) {
-    const auto is_off_pool = [&] { return !is_on_pool(fleet_) || control_.is_home(item_); };
-    if (is_off_pool()) return std::make_unique<record::Reader>(fleet_ / folder_name(item_));
+  const auto is_off_pool = [&] { return !is_on_pool(fleet_) || control_.is_home(item_); };
+  while (settled_.empty()) {
+    if (is_off_pool()) {
+      auto whole = std::make_unique<record::Reader>(fleet_ / folder_name(item_));
+      if (unsettled_.empty() || unsettled_.back().reader->info().lineage != whole->info().lineage)
+        return whole;
+      settle(kNever);
+      break;
+    }
     try {
-      if (std::unique_ptr<record::Reader> reader = look()) return reader;
-    } catch (const pool::Unavailable&) {
-      continue;
+      pool::attempt([&] { look(); });
     } catch (const std::runtime_error&) {
       if (!is_off_pool()) throw;
     }
+    if (settled_.empty()) std::this_thread::sleep_for(kPollPeriod);
   }
+  return next_settled();
+}
+
+// One after the other, since a later one has a gap where --keep has dropped what an earlier one has.
+std::unique_ptr<record::Reader> Mirror::next_settled() {
+  Snapshot next = std::move(settled_.front());
+  settled_.pop_front();
+  for (; folders_.front() != next.folder; folders_.pop_front()) fs::remove_all(folders_.front());
+  given_ = next.reader->extent();
+  return std::move(next.reader);
+}
+
+void Mirror::settle(Nanos to) {
+  for (; !unsettled_.empty() && unsettled_.front().reader->extent().to <= to; unsettled_.pop_front())
+    settled_.push_back(std::move(unsettled_.front()));
 }
 
 // The owner flies ahead of its checkpoint, and a replay may undo what befalls it there.
-std::unique_ptr<record::Reader> Mirror::look() {
-  const std::optional<Control::Settled> settled = control_.settled_part(item_);
-  if (!settled) return nullptr;
-  if (settled->folder.path != source_) unsettled_.clear();
-  if (copy_news(settled->folder) && record::has_begun(folder_ / record::kRecordFile)) {
-    auto latest = std::make_unique<record::Reader>(folder_);
-    const Nanos known = unsettled_.empty() ? given_.to : unsettled_.back()->extent().to;
-    const bool is_news = latest->extent().finished ? settled->to == kNever : latest->extent().to > known;
-    if (is_news) unsettled_.push_back(std::move(latest));
-    // Each holds a file open, and an owner flies on while there is no quorum.
-    if (constexpr std::size_t kMost = 32; unsettled_.size() > kMost) unsettled_.erase(unsettled_.end() - 2);
-  }
-  std::unique_ptr<record::Reader> newest;
-  for (; !unsettled_.empty() && unsettled_.front()->extent().to <= settled->to; unsettled_.pop_front())
-    newest = std::move(unsettled_.front());
-  if (newest) given_ = newest->extent();
-  return newest;
+void Mirror::look() {
+  settle(control_.settled_time(item_, source_));
+  std::optional<Control::Settled> settled = control_.settled_part(item_);
+  if (!settled) return;
+  settled->folder.patience = {};  // the next look may find another owner
+  if (!copy_news(settled->folder) || !record::has_begun(folders_.back() / record::kRecordFile)) return;
+  auto latest = std::make_unique<record::Reader>(folders_.back());
+  if (!unsettled_.empty() && unsettled_.back().reader->info().lineage != latest->info().lineage)
+    unsettled_.clear();
+  const std::deque<Snapshot>& newest = unsettled_.empty() ? settled_ : unsettled_;
+  const Nanos known = newest.empty() ? given_.to : newest.back().reader->extent().to;
+  const bool is_news = latest->extent().finished ? settled->to == kNever : latest->extent().to > known;
+  if (is_news) unsettled_.push_back({std::move(latest), folders_.back()});
+  // Each holds a file open, and an owner flies on while there is no quorum.
+  if (constexpr std::size_t kMost = 32; unsettled_.size() > kMost) unsettled_.erase(unsettled_.end() - 2);
+  settle(settled->to);
 }
 
 bool Mirror::copy_news(const pool::RemoteFolder& from) {
@@ -82,24 +97,22 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
   const bool has_moved = std::exchange(source_, from.path) != from.path;
   const bool is_new =
       std::exchange(head_, "") != head || has_moved;  // copies of a resumed vehicle begin alike
-  if (is_new) {
-    fs::remove_all(has_moved ? folder_ : folder_ / newest);
-    // One at a time, so as not to make the papers' folder again once it has gone.
-    for (const fs::path& folder : {folder_, folder_ / record::kVolumeFolder}) fs::create_directory(folder);
-    fs::permissions(folder_, fs::perms::owner_all);
-  }
+  if (has_moved) folders_.push_back(top_ / pool::unique_name());
+  const fs::path& folder = folders_.back();
+  fs::create_directories(folder / record::kVolumeFolder);
+  if (is_new) fs::remove(folder / newest);
   append(from, newest);
   if (is_new) {
     const pool::Listing files = pool::list_files(control_.connection(), from);
     for (const auto& [file, listed] : files) {
       if (listed.bytes != 0 && file.starts_with(record::kVolumeFolder) &&
-          size_of(folder_ / file) < listed.bytes)
+          size_of(folder / file) < listed.bytes)
         append(from, file);
     }
     // Those that --keep has dropped.
-    for (const record::Volume volume : record::volumes_in(folder_)) {
+    for (const record::Volume volume : record::volumes_in(folder)) {
       if (volume < given_.volume && !files.contains(record::volume_file({}, volume)))
-        fs::remove(record::volume_file(folder_, volume));
+        fs::remove(record::volume_file(folder, volume));
     }
   }
   if (read_head() != head) return false;
@@ -108,7 +121,7 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
 }
 
 void Mirror::append(const pool::RemoteFolder& from, const std::string& file) const {
-  const fs::path copy = folder_ / file;
+  const fs::path copy = folders_.back() / file;
   std::ofstream output(copy, std::ios::binary | std::ios::app);
   pool::read_file(control_.connection(), from, file, size_of(copy), [&](std::string_view piece) {
     if (!output.write(piece.data(), std::ssize(piece)).flush())

@@ -1,4 +1,5 @@
-// A growing copy of the record of a vehicle that is on the pool, among the papers of its fleet.
+// A growing copy of the record of a vehicle that is on the pool, in its fleet's folder. It keeps what --keep
+// drops, until that has been read.
 #pragma once
 
 #include <deque>
@@ -23,7 +24,14 @@ class Mirror {
   std::unique_ptr<record::Reader> await_more();
 
  private:
-  std::unique_ptr<record::Reader> look();
+  struct Snapshot {
+    std::unique_ptr<record::Reader> reader;
+    std::filesystem::path folder;
+  };
+
+  void look();
+  void settle(Nanos to);
+  std::unique_ptr<record::Reader> next_settled();
   // False if the vehicle began a new volume meanwhile.
   bool copy_news(const pool::RemoteFolder& from);
   void append(const pool::RemoteFolder& from, const std::string& file) const;
@@ -32,10 +40,13 @@ class Mirror {
   std::uint64_t item_;
   Control control_;
   os::FileLock lock_;
-  std::filesystem::path folder_;
-  std::string source_;  // the path of the remote folder
-  std::string head_;    // the first bytes of the newest volume, which tell it from any other
-  std::deque<std::unique_ptr<record::Reader>> unsettled_;  // the oldest first
+  std::filesystem::path top_;
+  std::deque<std::filesystem::path> folders_;  // in that, one for each source
+  std::string source_;                         // the path of the remote folder
+  std::string head_;  // the first bytes of the newest volume, which tell it from any other
+  // The oldest first.
+  std::deque<Snapshot> settled_;
+  std::deque<Snapshot> unsettled_;
   record::Extent given_;
 };
 

@@ -32,6 +32,18 @@ void write_paper(const fs::path& file, const Json& paper) {
   vehicle::sync_to_disk(file.parent_path());
 }
 
+constexpr const char* kMirrorPrefix = ".mirror-";
+
+void remove_unheld_mirrors(const fs::path& folder) {
+  std::error_code gone;
+  for (const fs::path& path : fs::directory_iterator(folder, gone)) {
+    if (!path.filename().string().starts_with(kMirrorPrefix) || path.extension() != ".lock" ||
+        !os::FileLock(path).try_lock(os::Sharing::alone))
+      continue;
+    for (const fs::path& one : {fs::path(path).replace_extension(), path}) fs::remove_all(one, gone);
+  }
+}
+
 }  // namespace
 
 bool is_on_pool(const fs::path& folder) {
@@ -76,8 +88,19 @@ void write_papers(const fs::path& folder, const Charter& charter, const Submitte
   vehicle::sync_to_disk(folder);
 }
 
-// In one step, since other commands may be reading them, or writing a Mirror among them.
+std::pair<fs::path, os::FileLock> claim_mirror_folder(const fs::path& folder) {
+  remove_unheld_mirrors(folder);
+  const fs::path mirror = folder / (kMirrorPrefix + pool::unique_name());
+  os::FileLock lock(mirror.string() + ".lock");
+  if (!lock.try_lock(os::Sharing::alone)) return claim_mirror_folder(folder);
+  fs::create_directory(mirror);
+  fs::permissions(mirror, fs::perms::owner_all);
+  return {mirror, std::move(lock)};
+}
+
+// In one step, since other commands may be reading them.
 void remove_papers(const fs::path& folder) {
+  remove_unheld_mirrors(folder);
   const fs::path spent = folder / (".pool-" + pool::unique_name());
   std::error_code gone;
   fs::rename(papers_in(folder), spent, gone);

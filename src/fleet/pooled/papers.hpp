@@ -44,6 +44,10 @@ inline std::filesystem::path file_copies_in(const std::filesystem::path& papers)
 void draft_papers(const std::filesystem::path& folder, const pool::Job& job);
 void write_papers(const std::filesystem::path& folder, const Charter& charter, const Submitted& submitted);
 
+// A new folder beside the papers, which may go while a Mirror is still being read. Any that nobody holds are
+// removed, now and with the papers.
+std::pair<std::filesystem::path, os::FileLock> claim_mirror_folder(const std::filesystem::path& folder);
+
 void remove_papers(const std::filesystem::path& folder);
 
 // Of the vehicles in flight, by item, for when the pool has forgotten how far they had come.

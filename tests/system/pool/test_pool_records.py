@@ -1,6 +1,8 @@
 """No clock, lost connection or edit costs a pooled fleet a flight or a record."""
 
+import contextlib
 import json
+import os
 import signal
 import stat
 import time
@@ -165,3 +167,41 @@ def test_tasks_that_go_round_beside_their_flights_use_up_no_tries(make_pool):
 
     eventually(lambda: time.sleep(0.5) or surplus_copies() > 80, "many rounds", 600)
     assert fleet.command.process.poll() is None
+
+
+def test_a_follower_gives_out_the_lines_that_it_holds_although_keep_has_dropped_them(
+    make_pool, binary, tmp_path
+):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    # The vehicle goes on by a quarter of a second each time that its program is told to.
+    wait = "while self.ticks % 250 == 0 and self.ticks > leave.stat().st_size: "
+    wait += "leave.with_name(f'at-{self.ticks}').touch(); time.sleep(0.01)"
+    fleet = Fleet(
+        pool,
+        "--vehicles",
+        1,
+        "--keep",
+        1,
+        "--stall-limit",
+        600,
+        tick=wait,
+        start="leave = slow.with_name('leave'); leave.touch()",
+    )
+    fleet.slow.unlink()
+    follow = pool.start([binary, "history", fleet.out / "vehicle-001", "--follow"], "follow")
+
+    def is_copied():
+        with contextlib.suppress(FileNotFoundError):
+            copies = [file.read_bytes() for file in fleet.out.glob("**/*mirror*/**/record.kr")]
+            flown = [file.read_bytes() for file in machine.folder.glob("jobs/*/scratch/*/record.kr")]
+            return flown and flown[0] in copies
+
+    for ticks in range(250, 8001, 250):
+        eventually((tmp_path / f"at-{ticks}").exists, "its next halt", 300)
+        eventually(is_copied, "the follower's copy", 300)
+        os.truncate(tmp_path / "leave", ticks)
+    os.truncate(tmp_path / "leave", 10_000)
+    fleet.command.wait(0), follow.wait(0)
+    assert "--keep dropped" in pool.kestrel("history", fleet.out / "vehicle-001").stderr
+    assert follow.output().count('"submit"') == 160

@@ -43,10 +43,11 @@ def test_status_keeps_a_failure_that_the_whole_pool_has_forgotten(make_pool):
 def test_a_replay_is_held_to_the_whole_of_a_finished_flight(make_pool, monkeypatch, other):
     pool, first = make_pool(), "(os.environ.get('MACHINE') == 'm1')"
     if other == "ends sooner":
-        monkeypatch.setattr(pooled_fleets, "GAUGE", GAUGE.replace("== 25", f"== 25 + 24 * {first}"))
-        fleet, machine = fly_unfollowed(
-            pool, "bytes(4)", "--realtime", tick="self.ticks > 7990 and time.sleep(0.1)"
-        )
+        # A later message keeps the flight going, and a slow outcome gives it a checkpoint at its very end.
+        slow_end = "    def on_accept(self, *_): time.sleep(0.2 * (self.ticks > 7900))\nkestrel.run"
+        gauge = GAUGE.replace("== 25", f"== 1 + 48 * {first}").replace("kestrel.run", slow_end)
+        monkeypatch.setattr(pooled_fleets, "GAUGE", gauge)
+        fleet, machine = fly_unfollowed(pool, "bytes(4)", "--realtime")
     else:
         fleet, machine = fly_unfollowed(pool, f"bytes([self.ticks > 7950 and {first}] * 4)")
     machine.die(), pool.add_machine().start()
@@ -149,3 +150,19 @@ def test_a_resume_after_an_edit_of_its_scenario_has_no_exact_command(make_pool, 
         )
         pool.submit(*fleet, *resume).wait(0)
         assert ("inexact" in summary_of(tmp_path / "pooled")["runs"][0]["replay"]) == inexact
+
+
+@pytest.mark.parametrize("line, lost", [("open('state')", True), ("os.rename('typo', 'state')", False)])
+def test_a_missing_file_excuses_no_broken_promise(make_pool, tmp_path, line, lost):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / "state").touch()
+    wipe = 'kind = "power_cycle", at_ms = 900, for_ms = 10, disk = "empty", nodes = ["a", "b", "c"]'
+    (tmp_path / "wipe.toml").write_text(f"fault = [{{{wipe}}}]")
+    fleet = Fleet(pool, "wipe.toml", "--vehicles", 1, tick=f"self.ticks == 500 and {line}")
+    fleet.command.wait(1)
+    summary = summary_of(fleet.out)
+    if lost:
+        assert "durability" in summary["failed_without_result"]["vehicle-001"]
+    else:
+        assert summary["violations"] and summary["program_failures"]
