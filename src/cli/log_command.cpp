@@ -20,12 +20,15 @@ namespace {
 
 constexpr std::size_t kPrintBytes = 1U << 16;
 
-// Disks cannot show what is missing from all of them, but the record knows what was accepted.
-void catch_up(verify::Checker& checker, const record::Reader& reader) {
+// Disks cannot show what is missing from all of them, but the record knows what was accepted. False if it
+// is damaged.
+bool catch_up(verify::Checker& checker, const record::Reader& reader) {
   try {
     reader.replay(checker, {.attempts = false, .from = reader.checkpoint_before(kNever)});
+    return true;
   } catch (const vehicle::InputError& error) {
     fmt::print(stderr, "kestrel: cannot tell whether the log is whole, since {}\n", error.what());
+    return false;
   }
 }
 
@@ -59,8 +62,10 @@ class LogCommand final : public Command {
     }
     const vehicle::Vehicle& vehicle = reader.info().vehicle;
     verify::Checker checker(reader.info(), store::log_start(directory_, vehicle));
-    catch_up(checker, reader);  // before the disks, which in a live run can then only be further on
+    // Before the disks, which in a live run can then only be further on.
+    const bool knows_accepts = catch_up(checker, reader);
     const int status = recover(vehicle, reader.info().lineage, checker.accepted());
+    if (status == kExitOk && !knows_accepts) return kExitBadInput;
     if (status != kExitOk || !vehicle.hardware.disk_retention) return status;
     return tell_earlier_breach(checker.so_far()) ? kExitBroken : kExitOk;
   }

@@ -57,6 +57,10 @@ std::optional<LoggedEntry> AgreedLog::next() {
   return found;
 }
 
+bool AgreedLog::may_hold_more() const {
+  return std::ranges::any_of(readers_, [](const Reader& reader) { return reader.log->may_hold_more(); });
+}
+
 Position AgreedLog::retained_from() const {
   Position highest = 0;
   for (const Reader& reader : readers_) highest = std::max(highest, reader.log->retained_from());

@@ -21,6 +21,8 @@ class AgreedLog {
   std::optional<LoggedEntry> next();
   // The highest retention limit of any disk: positions below it may be missing by the user's choice.
   [[nodiscard]] Position retained_from() const;
+  // Some of a disk could not be read.
+  [[nodiscard]] bool may_hold_more() const;
 
  private:
   struct Reader {

@@ -92,8 +92,13 @@ class Fleet {
       answer_requests(rest);
     }
     line_.clear();
-    for (std::size_t index = started_; index < items_.size(); ++index)
-      merged_.missing.push_back(folder_name(items_[index]));
+    for (std::size_t index = started_; index < items_.size(); ++index) {
+      const std::uint64_t item = items_[index];
+      merged_.missing.push_back(folder_name(item));
+      // In an earlier part.
+      if (const Line last = line_from_folder(item, folder_of(item)); spec_.resume && last.failed())
+        failed_without_result_[folder_name(item)] = last.verdict();
+    }
     held_->require_in_place();
     const bool whole = !spec_.shard || spec_.shard->count == 1;
     const bool refused = earlier_ ? earlier_->put_back(shelf_) : !items_.empty() && bring_back(spec_, shelf_);

@@ -49,6 +49,17 @@ std::string await_byte(os::FileLock& lock, int byte, const std::function<void(pi
   return has_badge(holder) ? "an earlier life" : fmt::format("process {}", holder);
 }
 
+// It differs once the disk has been written. Nothing if that cannot be told.
+std::optional<std::string> state_of(const fs::path& disk) try {
+  const std::vector<disk::SegmentId> segments = disk::segments_in(disk);
+  if (segments.empty()) return "";
+  const fs::path newest = disk::segment_file(disk, segments.back());
+  return fmt::format("{} {} {}", segments.back(), file_size(newest),
+                     last_write_time(newest).time_since_epoch().count());
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 void require_disk_locks(const fs::path& folder) {
@@ -60,7 +71,7 @@ void require_disk_locks(const fs::path& folder) {
 }
 
 DiskLock::DiskLock(const fs::path& folder, int node, const std::function<bool()>& is_dropped)
-    : badge_(checked(::memfd_create(kBadge, MFD_CLOEXEC), "memfd_create")) {
+    : folder_(folder), node_(node), badge_(checked(::memfd_create(kBadge, MFD_CLOEXEC), "memfd_create")) {
   try {
     fs::create_directories(folder);
     os::FileLock lock(folder / kLivesFile);
@@ -74,9 +85,21 @@ DiskLock::DiskLock(const fs::path& folder, int node, const std::function<bool()>
     }
     lock_ = std::move(lock);
   } catch (const std::system_error& error) {
-    fmt::print(stderr, "kestrel: {} will not be written until its computer restarts: {}\n",
+    fmt::print(stderr, "kestrel: {} will not be written until it can be locked: {}\n",
                disk::disk_folder(folder, node).string(), error.what());
+    disk_at_start_ = state_of(disk::disk_folder(folder, node));
   }
+}
+
+bool DiskLock::is_held() try {
+  if (lock_ || !disk_at_start_) return static_cast<bool>(lock_);
+  os::FileLock lock(folder_ / kLivesFile);
+  if (!lock.try_lock_byte(node_)) return false;
+  if (std::exchange(disk_at_start_, std::nullopt) == state_of(disk::disk_folder(folder_, node_)))
+    lock_ = std::move(lock);
+  return static_cast<bool>(lock_);
+} catch (const std::system_error&) {
+  return false;
 }
 
 }  // namespace kestrel::link

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "link/channel.hpp"
 #include "os/file_lock.hpp"
@@ -22,10 +23,14 @@ class DiskLock {
   DiskLock(const std::filesystem::path& folder, int node, const std::function<bool()>& is_dropped);
 
   // If not, no lock could be had, as on a failing file system, and this life must not write its disk.
-  [[nodiscard]] bool is_held() const { return static_cast<bool>(lock_); }
+  // Each call then tries again, unless another life has changed the disk since this one began.
+  [[nodiscard]] bool is_held();
 
  private:
-  Fd badge_;  // shows a later life that this process is one
+  std::filesystem::path folder_;
+  int node_;
+  std::optional<std::string> disk_at_start_;  // while it may yet get the lock
+  Fd badge_;                                  // shows a later life that this process is one
   os::FileLock lock_;
 };
 

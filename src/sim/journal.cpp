@@ -38,8 +38,11 @@ void Journal::add(const Intrusion& intrusion) {
   append(std::move(line), true);
 }
 
-void Journal::set_duration(Nanos duration) {
-  if (std::exchange(duration_, duration) != duration) append({{"duration_ns", duration.count()}}, true);
+void Journal::set_duration(Nanos duration, Nanos interrupted_at) {
+  if (std::exchange(duration_, duration) == duration) return;
+  nlohmann::ordered_json line{{"duration_ns", duration.count()}};
+  if (interrupted_at != kNever) line["interrupted_ns"] = interrupted_at.count();
+  append(std::move(line), true);
 }
 
 void Journal::set_inexact() {
@@ -66,6 +69,7 @@ std::map<std::string, JournalPart> read_journal(const std::filesystem::path& fol
       part.outset = {Nanos{line.value("restart_ns", part.outset.restart.count())},
                      line.value("blank_disks", part.outset.blank_disks),
                      line.value("directory", part.outset.directory.string())};
+      part.interrupted_at = Nanos{line.value("interrupted_ns", part.interrupted_at.count())};
       part.inexact |= line.contains("inexact");
       if (!line.contains("fault")) continue;
       part.entries.push_back({line.at("fault"), Nanos{line.at("at_ns").get<std::int64_t>()}, {}});

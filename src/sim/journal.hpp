@@ -25,7 +25,7 @@ class Journal {
   // Synced, so that the record never has a fault that the journal lacks.
   void add(const Intrusion& intrusion);
   // It is shorter than the scenario's once the run has been wound up.
-  void set_duration(Nanos duration);
+  void set_duration(Nanos duration, Nanos interrupted_at);
   // Something has happened that no fault can stand for.
   void set_inexact();
 
@@ -47,6 +47,7 @@ struct JournalPart {
     std::optional<std::uint32_t> mishap_in_life;
   };
   Nanos duration{};
+  Nanos interrupted_at = kNever;
   Outset outset;
   bool inexact = false;
   std::vector<Entry> entries;

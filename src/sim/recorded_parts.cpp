@@ -46,6 +46,7 @@ RecordedPart part_of(const PartChunks& part, const JournalPart& journal) {
     duration = std::min(duration, part.end->submits_end - part.from);
   }
   duration = std::max<Nanos>(duration, std::chrono::milliseconds(1));
+  job.interrupted_at = journal.interrupted_at;
   bool inexact = journal.inexact;
   NodeSet blank = journal.outset.blank_disks;
   for (const JournalPart::Entry& entry : journal.entries) {

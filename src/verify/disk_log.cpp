@@ -16,13 +16,15 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
 
 RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
   auto opened = std::make_shared<std::optional<disk::AgreedLog>>(disks);
+  const auto unread = std::make_shared<bool>();
   // Each further reading of crosswise buses scans it afresh.
-  const auto scan = [disks, opened](const RecoveredLog::Visit& visit) {
+  const auto scan = [disks, opened, unread](const RecoveredLog::Visit& visit) {
     disk::AgreedLog log = *opened ? *std::exchange(*opened, std::nullopt) : disk::AgreedLog(disks);
     while (const auto logged = log.next()) {
       visit(logged->position, recorded(logged->entry));
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
+    *unread |= log.may_hold_more();
   };
   const auto written_until = [disks] {
     std::chrono::seconds date{};
@@ -34,7 +36,8 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
           (*opened)->retained_from(),
           {},
           [disks] { return disk::AgreedLog(disks).retained_from(); },
-          written_until};
+          written_until,
+          unread};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {

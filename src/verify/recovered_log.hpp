@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "record/events.hpp"
@@ -19,6 +20,8 @@ struct RecoveredLog {
   std::function<record::Position()> retained_now{};
   // By the dates on the disks, which in a backup may be newer than the record.
   std::function<Nanos()> written_until{};
+  // A scan has met read errors, which may pass.
+  std::shared_ptr<const bool> unread{};
 };
 
 }  // namespace kestrel::verify

@@ -202,6 +202,25 @@ def test_a_computer_that_can_get_no_lock_flies_on_and_writes_nothing(kestrel, ou
     assert "will not be written" in without_fc_a.output() and "sync_fail" in without_fc_a.output()
 
 
+@pytest.mark.parametrize("written_meanwhile", [False, True])
+def test_it_writes_again_once_the_locks_return_unless_another_has(
+    kestrel, out, without_fc_a, written_meanwhile
+):
+    (out / ".kestrel-lives").unlink()
+    (out / ".kestrel-lives").mkdir()
+    kestrel("inject", out, "restart", "node=fc-a")
+    without_fc_a.wait_for_view(6)
+    if written_meanwhile:
+        with (out / "disks/node-00/00000000.klog").open("ab") as segment:
+            segment.write(bytes(8))
+    before = files_in(out / "disks/node-00")
+    (out / ".kestrel-lives").rmdir()
+    without_fc_a.run_on(0.5)
+    without_fc_a.interrupt()
+    assert "will not be written" in without_fc_a.output()
+    assert (files_in(out / "disks/node-00") == before) == written_meanwhile
+
+
 @COMMANDS
 @pytest.mark.parametrize("far", [False, True], ids=["near", "far"])
 def test_a_move_that_is_killed_at_any_step_is_undone_by_the_next_command(

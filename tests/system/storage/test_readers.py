@@ -115,7 +115,7 @@ def test_a_record_that_is_cut_short_is_printed_with_a_remark(kestrel, run, comma
 
 def test_the_log_does_not_depend_on_the_rest_of_the_record(capped, released, run):
     os.truncate(run / "record.kr", HUGE)
-    result = capped("log", run)
+    result = capped("log", run, status=2)
     assert result.stdout == (released / "log.jsonl").read_text()
     assert "cannot tell whether the log is whole" in result.stderr
 

@@ -24,7 +24,7 @@ def test_follow_waits_for_the_run_that_is_starting_in_a_used_folder(kestrel, bin
         eventually(lambda: "imu" in bus.awaited(), "a bus that waits")
         with Running(binary, ["history", out, "--follow"], out, tmp_path / "lines") as follower:
             with pytest.raises(subprocess.TimeoutExpired):
-                follower.process.wait(3)
+                follower.process.wait(8)  # longer than a bus puts off its answer
             kestrel("node", out)
             bus.wait()
             follower.wait()
@@ -140,3 +140,43 @@ def test_status_and_merge_name_the_failure_of_a_vehicle_whose_bus_died(
         fleet.wait(1)
     assert "PROGRAM FAILED" in kestrel("status", out, status=None).stdout
     assert "PROGRAM FAILED" in kestrel("merge", out, status=1).stdout
+
+
+def test_an_interrupted_resume_still_fails_for_a_vehicle_that_it_did_not_reach(
+    kestrel, binary, six, tmp_path
+):
+    out, loss = tmp_path / "fleet", tmp_path / "loss.toml"
+    loss.write_text(
+        '[[fault]]\nkind = "power_cycle"\nat_ms = 100\nfor_ms = 10\ndisk = "empty"\n'
+        'nodes = ["fc-a", "fc-b", "fc-c"]\n'
+    )
+    fleet = ["fleet", six, "--vehicles", 2, "--at-once", 1, "--out", out, *QUICK]
+    kestrel(*fleet, 0.3, "--scenario-file", f"2={loss}", status=1)
+    with Running(
+        binary, [*fleet, 3600, "--realtime", "--resume"], out / "vehicle-001", tmp_path / "log"
+    ) as resumed:
+        resumed.run_on(0.1)
+        resumed.process.terminate()
+        resumed.wait(1)
+    assert "durability" in summary_of(out)["failed_without_result"]["vehicle-002"]
+
+
+@pytest.mark.parametrize("part", [0, 1])
+def test_a_part_that_was_interrupted_before_its_first_view_is_replayed_so(
+    kestrel, heater, environment, tmp_path, part
+):
+    vehicle = heater(
+        """
+        def on_start(self):
+            if "PIDS" in os.environ:
+                os.kill(json.load(open(os.environ["PIDS"]))["bus"], 15)
+        """,
+        before="import json",
+    )
+    run = tmp_path / "run"
+    for each in range(3):
+        told = {"PIDS": str(run / "pids.json")} if each == part else {}
+        words = ["--duration", 0.2, "--realtime", "--out", run, *["--resume"] * (each > 0)]
+        kestrel("run", vehicle, *words, env=environment | told, status=130 if told else 0)
+    kestrel("replay", run, "--out", tmp_path / "again", env=environment)
+    kestrel("diff", run, tmp_path / "again")

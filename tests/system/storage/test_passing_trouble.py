@@ -1,0 +1,54 @@
+"""Trouble with a run's files that passes, or that its operator makes."""
+
+import shutil
+
+import pytest
+from known import known_breach
+from preload import preload
+from running import Running
+from runs import summary_of
+
+QUICK = ["--in-process", "--duration"]
+
+
+def test_disks_that_cannot_be_read_as_a_run_ends_are_not_called_lost_for_good(kestrel, binary, six, tmp_path):
+    out, switch = tmp_path / "run", tmp_path / "unreadable"
+    shim = preload("unreadable_disks", tmp_path) | {"UNREADABLE": str(switch)}
+    with Running(
+        binary, ["run", six, *QUICK, 3600, "--realtime", "--out", out], out, tmp_path / "log", shim
+    ) as run:
+        run.run_on(0.2)
+        for node in "fc-a", "fc-b", "fc-c":  # so that only the last scan meets the errors
+            kestrel("inject", out, "crash", f"node={node}")
+        switch.touch()
+        run.process.terminate()
+        run.wait(1)
+    assert summary_of(out)["promises"]["durability"]["verdict"] == "broken"
+    kestrel("check", out)
+    kestrel("run", six, *QUICK, 0.2, "--resume", "--out", out)
+
+
+def test_log_does_not_pass_beside_a_damaged_record(kestrel, six, tmp_path):
+    kestrel("run", six, *QUICK, 1, "--out", tmp_path)
+    log = kestrel("log", tmp_path).stdout
+    record = bytearray((tmp_path / "record.kr").read_bytes())
+    record[len(record) // 4 : len(record) // 2] = b"\xff" * (len(record) // 2 - len(record) // 4)
+    (tmp_path / "record.kr").write_bytes(record)
+    assert kestrel("log", tmp_path, status=2).stdout == log
+
+
+@pytest.mark.known_failure("only its own computer could say that a disk has gone back")
+def test_a_disk_that_was_put_back_by_hand_is_recorded_as_old(kestrel, six, history_of, tmp_path):
+    out, disk = tmp_path / "run", tmp_path / "run/disks/node-00"
+    kestrel("run", six, *QUICK, 0.2, "--out", out)
+    shutil.copytree(disk, tmp_path / "copy")
+    kestrel("run", six, *QUICK, 0.2, "--resume", "--out", out)
+    shutil.rmtree(disk)
+    shutil.copytree(tmp_path / "copy", disk)
+    kestrel("run", six, *QUICK, 0.5, "--resume", "--out", out)
+    restarts = [
+        line for line in history_of(out, "--event", "fault", "--node", "fc-a") if line["kind"] == "restart"
+    ]
+    assert len(restarts) == 2
+    with known_breach():
+        assert restarts[-1]["disk"] == "old"
