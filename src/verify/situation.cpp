@@ -40,6 +40,7 @@ void Situation::on_fault(const record::Fault& fault) {
   take_frames();
   faults_.add(fault);
   faulted_ = true;
+  spare_.on_fault();
   const bool counts = fault.node == kNoNode || !contains(outcasts(), fault.node);
   if (fault.kind == FaultKind::omission && fault.node != kNoNode && vehicle_->hardware.is_stock() &&
       buses_[0].drives_off(fault.at, fault.node)) {
@@ -292,7 +293,7 @@ void Situation::refresh() {
   removal_clock_.runs = !outage && !quorum_lost_at_;
   rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;
   const NodeSet joining = faulted_ ? health_.correct & ~conditions.entitled : 0;
-  spare_.follow(now_, health_, !outage && majority(health_.connected, computers_), joining, !stands);
+  spare_.follow(now_, !outage && majority(health_.connected, computers_), joining, !stands);
   timeline_.set(now_, conditions);
   timeline_.forget_before(remembered_from());
 }

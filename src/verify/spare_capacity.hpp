@@ -3,6 +3,7 @@
 #pragma once
 
 #include "verify/faults_in_force.hpp"
+#include "verify/link.hpp"
 
 namespace kestrel::verify {
 
@@ -10,18 +11,20 @@ class SpareCapacity {
  public:
   enum class Use : std::uint8_t {
     spare,
-    regular,       // a message, or overhead that a run without faults has too
-    announcement,  // the same, but a failing disk makes them more frequent
-    injected,      // destroyed or sent by a fault
+    message,
+    overhead,  // of a kind that a run without faults has too
+    injected,  // destroyed or sent by a fault
   };
   static Use use_of(const record::Attempt& attempt);
 
   explicit SpareCapacity(const vehicle::Vehicle& vehicle);
 
+  // From now on, overhead counts only up to its published share of the channel.
+  void on_fault() { faulted_ = true; }
   void on_frame(Nanos start, Nanos end, NodeSet senders, Use use, const Health& health);
   // `audible`: a majority of the computers is. `joining`: correct nodes that a fault has left outside the
   // group. `restarting`: faults have ended the group itself.
-  void follow(Nanos now, const Health& health, bool audible, NodeSet joining, bool restarting);
+  void follow(Nanos now, bool audible, NodeSet joining, bool restarting);
   // Of nodes that a fault has put out.
   void on_removed(Nanos now, NodeSet nodes);
   // Since time 0. It falls just after the instant at which an allowance is granted.
@@ -29,16 +32,20 @@ class SpareCapacity {
   // Of the time so far in which a majority was audible, what messages and their overhead have left.
   [[nodiscard]] double share_left(Nanos now) const;
 
-  KESTREL_SAVED_EXCEPT((removal_, rejoin_, restart_), removal_granted_at_, rejoin_granted_at_,
-                       restart_granted_at_, joining_, allowed_at_, allowed_, spare_, followed_, free_from_,
-                       audible_, disk_fails_, audible_time_, regular_time_, sound_time_,
-                       sound_announcements_);
+  KESTREL_SAVED_EXCEPT((vehicle_, published_, removal_, rejoin_, restart_), removal_granted_at_,
+                       rejoin_granted_at_, restart_granted_at_, joining_, allowed_at_, allowed_, spare_,
+                       followed_, free_from_, audible_, faulted_, audible_time_, regular_time_,
+                       overhead_paid_at_);
 
  private:
   void allow(Nanos now, Nanos time);
   // How many of them have not had this allowance lately. They now have.
   static int grant(std::array<Nanos, kMaxNodes>& granted_at, NodeSet nodes, Nanos now);
+  // How much of that frame the published share has room for.
+  Nanos admit_overhead(Nanos end, Nanos length);
 
+  Link<const vehicle::Vehicle> vehicle_;
+  std::optional<double> published_;  // once it is needed, since it takes a plan
   Nanos removal_;
   Nanos rejoin_;
   Nanos restart_;
@@ -53,11 +60,10 @@ class SpareCapacity {
   Nanos followed_{};
   Nanos free_from_{};
   bool audible_ = false;
-  bool disk_fails_ = false;
+  bool faulted_ = false;
   Nanos audible_time_{};  // until `followed_`
   Nanos regular_time_{};
-  Nanos sound_time_{};  // with no disk failing
-  Nanos sound_announcements_{};
+  Nanos overhead_paid_at_ = kLongAgo;  // by the published share
 };
 
 }  // namespace kestrel::verify

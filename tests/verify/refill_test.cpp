@@ -154,6 +154,18 @@ TEST_F(Refilling, FetchesAndListsGiveARefillNoMoreTime) {
   EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
 }
 
+TEST_F(Refilling, OverheadBeyondThePublishedShareGivesARefillNoMoreTime) {
+  swap(kFcA);
+  const Nanos swapped_at = now;
+  traffic(1200ms);
+  for (const can::Purpose purpose : {can::Purpose::vote, can::Purpose::life_sign, can::Purpose::disk}) {
+    attempts.clear();
+    for (Nanos at = swapped_at; at < now; at += 1ms)
+      attempts.push_back({.start = at, .end = at + 900us, .purpose = purpose});
+    EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+  }
+}
+
 TEST_F(Refilling, OnlyFramesThatAnInjectedFaultDestroysGiveARefillMoreTime) {
   const auto breaches_beside = [&](can::Purpose purpose, record::WireError error, bool passes) {
     attempts.clear();
