@@ -28,7 +28,6 @@ LISTABLE = (
     "recovery/",
     "order/needless-restart",
     "no_silent_failure/needless-unknown",
-    "durability/hole-beside-a-known-loss",  # which has its own test
     "limit/",  # a test's own limit on a time
     "commands/analyze light.toml: the verdict",  # a vehicle that is not proved
 )

@@ -2,6 +2,7 @@
 
 import functools
 import json
+import re
 import shutil
 import subprocess
 import tomllib
@@ -19,6 +20,7 @@ from runs import json_lines
 # No multiple of a frame's or a beat's length, so each rehearsal's faults meet other frames.
 SHIFT_MS, REHEARSALS = 0.137, 60
 FULL_BUS = 0.85
+LOSS_KEYS = {"messages", "inside_limits"}
 
 
 def paths_reached(summary):
@@ -33,6 +35,18 @@ def paths_reached(summary):
     return {path for path, count in counts.items() if count}
 
 
+def loss_of(summary):
+    """In the form of a `known_loss`."""
+    found = [one["what"] for one in summary["promises"]["durability"]["first"] if one["check"] == "lost"]
+    messages = sum(1 + int((re.search(r"at (\d+) more", what) or [0, 0])[1]) for what in found)
+    return {"messages": messages, "inside_limits": summary["passed_limit"] is None}
+
+
+def check_known_loss(loss, known):
+    if loss["messages"] and known:
+        assert loss["messages"] <= known["messages"] and loss["inside_limits"] == known["inside_limits"], loss
+
+
 def run_and_judge(kestrel, name, out):
     """On real processes, before `kestrel check` and the outside checker."""
     vehicle, scenario = files_of(name)
@@ -45,6 +59,8 @@ def run_and_judge(kestrel, name, out):
     shutil.rmtree(out)
     return {
         "statuses": [run.returncode, check.returncode],
+        "loss": loss_of(summary),
+        "durability": summary["promises"]["durability"]["verdict"],
         "own": sorted(broken_by_summary(summary)),
         "outside": sorted(verdict.broken()),
         "checks": checks,
@@ -67,6 +83,7 @@ def test_each_input_has_one_entry():
             <= entry.keys()
             <= {"folder", "reaches", "aims", "turns", "seeds", "loses_data", "known_loss"}
         ), name
+        assert set(entry.get("known_loss", LOSS_KEYS)) == LOSS_KEYS, name
         has_timed_faults = "at_ms" in files_of(name)[1].read_text()
         assert entry["reaches"] or "aims" in entry or not has_timed_faults, f"{name} needs a path or an aim"
 
@@ -81,9 +98,9 @@ KNOWN_LOSS = pytest.mark.known_failure("the next disk is lost before the refill 
 def test_it_comes_out_as_expected(name, result, expect_known):
     failed = result["checks"]
     pinned = {check: failed[check] for check in failed.keys() - LOST}
-    if CORPUS[name].get("known_loss") == "with a hole" and "durability/hole" in pinned:
-        pinned["durability/hole-beside-a-known-loss"] = pinned.pop("durability/hole")
     expect_known("case", {name: pinned})
+    assert result["durability"] != "not judged" or CORPUS[name]["folder"].parent.name != "durability"
+    check_known_loss(result["loss"], CORPUS[name].get("known_loss"))
     with known_breach():
         assert failed.keys() & LOST == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
 
@@ -121,7 +138,8 @@ def test_it_reaches_its_paths(name, result, simulate, expect_known, tmp_path):
     "name, seed", [(name, seed) for name in CORPUS for seed in CORPUS[name].get("seeds", [])]
 )
 def test_it_holds_with_other_seeds(simulate, expect_known, tmp_path, name, seed):
-    simulate(*files_of(name), "--seed", seed, judged=False)
+    summary = simulate(*files_of(name), "--seed", seed, judged=False)
+    assert summary["accepted"] > 0 or CORPUS[name]["folder"].parent.name != "durability"
     expect_known("case", {f"{name}-seed-{seed}": failures_in(tmp_path / "run")})
 
 
