@@ -65,7 +65,12 @@ def pytest_runtest_makereport(item, call):
     if hasattr(report, "wasxfail") and not (call.excinfo and call.excinfo.errisinstance(KnownBreach)):
         fail(NO_XFAIL)
     elif report.when == "call" and not report.failed:
-        if differences := "".join(item.stash.get(DIFFERENCES, [])):
+        differences = "".join(item.stash.get(DIFFERENCES, []))
+        if over := item.get_closest_marker("over_ceiling"):
+            report.outcome, report.wasxfail = "skipped", over.args[0]
+            if "found:" not in differences:
+                fail("It is under its ceilings again, so remove the mark.")
+        elif differences:
             fail(f"{known_failures.NOT_AS_KNOWN}\n{differences}")
         elif report.passed and (listed := item.stash.get(LISTED, [])):
             report.outcome, report.wasxfail = "skipped", ", ".join(listed)

@@ -79,6 +79,28 @@ def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, k
     assert ask(FIRST_ERA, 0.6, crash("b", 10), options=["--resume"]) == without
 
 
+@pytest.mark.parametrize("off_ms", [1450, 1480])
+def test_an_old_disk_that_lacks_nothing_learns_that_its_entries_place_is_closed(
+    ask, kestrel, tmp_path, off_ms
+):
+    """The power goes while `a` copies what it alone could sync. All have closed the gap after that."""
+    tail, vehicle = "replay(1000, 1 << 30)", ("", 16, 1)
+    faults = [f'{{kind = "sync_fail", node = "{node}", at_ms = 100, for_ms = 1005}}' for node in "bc"]
+    faults += [crash(node, 1100, ", restart_after_ms = 10") for node in "bc"]
+    faults += [crash(node, off_ms) for node in ("a", "b", "c", "sonar", "panel")]
+    ask(tail, off_ms / 1000 + 0.02, *faults, vehicle=vehicle)
+    assert 1000 in {json.loads(line)["pos"] for line in kestrel("log", tmp_path / "run").stdout.splitlines()}
+    disk = tmp_path / "run/disks/node-00"
+    disk.rename(tmp_path / "shelf")
+    without = ask(tail, 1, options=["--resume"], vehicle=vehicle)
+    assert without == {"entries": [], "final": True}
+    shutil.rmtree(disk)
+    (tmp_path / "shelf").rename(disk)
+    swap = ', restart_after_ms = 50, disk = "empty"'
+    ask(tail, 9, crash("b", 1500, swap), crash("c", 5000, swap), options=["--resume"], vehicle=vehicle)
+    assert ask(tail, 1, options=["--resume"], vehicle=vehicle) == without
+
+
 @pytest.mark.parametrize(
     "closer_fails", [[], [crash("b", 0, ", restart_after_ms = 100")]], ids=["", "closer away"]
 )

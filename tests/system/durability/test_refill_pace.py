@@ -82,19 +82,16 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
     "durability/hole",
     "durability/lost",
 )
-MARKS = {one: PAST_THE_LIMIT for one in PLANS if "last moment, as a " in one}
 
 
-@pytest.mark.parametrize("plan", [pytest.param(one, marks=MARKS.get(one, ())) for one in PLANS])
+@pytest.mark.parametrize("plan", PLANS)
 def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, plan):
     """Or to any other that is not protected, while messages are scarce."""
     summary = fly(nine, PLANS[plan])
     times = summary["max_latency_within_bound_us"]
     assert {name for name, us in times.items() if us > summary["latency_us"][name]["deadline"]} <= {"bulk"}
-    lost = losses(summary)
-    with known_breach():
-        assert lost == []
-        assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}
+    assert losses(summary) == []
+    assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}
 
 
 @pytest.mark.parametrize("plan", [spaced, bunched])
@@ -127,12 +124,9 @@ def drawn_losses(simulate):
     return lambda name, *options: losses(simulate(*files_of(f"swaps-{name}"), *options, judged=False))
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param("slow-bus", marks=PAST_THE_LIMIT), "three-computers", "nine-computers"]
-)
+@pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
 def test_swaps_follow_each_other_quickly_on_a_slow_bus(drawn_losses, name):
-    with known_breach():
-        assert drawn_losses(name) == []
+    assert drawn_losses(name) == []
 
 
 @pytest.mark.parametrize("seed", range(1, 9))
@@ -241,12 +235,9 @@ def test_the_census_between_two_lists_of_needs_waits_for_no_backlog(drawn_losses
     assert drawn_losses("starved-census", "--seed", seed) == []
 
 
-@pytest.mark.parametrize(
-    "name", ["new-disk-flaps-slowly", pytest.param("last-holder-restarts", marks=PAST_THE_LIMIT)]
-)
+@pytest.mark.parametrize("name", ["new-disk-flaps-slowly", "last-holder-restarts"])
 def test_a_computer_keeps_dropping_out_while_every_disk_goes(drawn_losses, name):
-    with known_breach():
-        assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []
+    assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []
 
 
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):

@@ -81,7 +81,7 @@ def test_each_input_has_one_entry():
         assert (
             {"reaches"}
             <= entry.keys()
-            <= {"folder", "reaches", "aims", "turns", "seeds", "loses_data", "known_loss"}
+            <= {"folder", "reaches", "aims", "turns", "seeds", "loses_data", "known_loss", "over_ceiling"}
         ), name
         assert set(entry.get("known_loss", LOSS_KEYS)) == LOSS_KEYS, name
         has_timed_faults = "at_ms" in files_of(name)[1].read_text()
@@ -92,9 +92,12 @@ LOST = {"durability/lost"}
 KNOWN_LOSS = pytest.mark.known_failure("the next disk is lost before the refill has copied what it held")
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=KNOWN_LOSS if "known_loss" in CORPUS[name] else ()) for name in CORPUS]
-)
+def marks_of(entry):
+    over = [pytest.mark.over_ceiling(entry["over_ceiling"])] if "over_ceiling" in entry else []
+    return [KNOWN_LOSS] if "known_loss" in entry else over
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=marks_of(CORPUS[name])) for name in CORPUS])
 def test_it_comes_out_as_expected(name, result, expect_known):
     failed = result["checks"]
     pinned = {check: failed[check] for check in failed.keys() - LOST}
