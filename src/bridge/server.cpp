@@ -90,12 +90,17 @@ class Server {
     if (refusals_ > kMostShown) tell_user("{} requests were refused in all", refusals_);
     if (expiries_ > kMostShown) tell_user("{} frames were dropped in all", expiries_);
     if (resets_ > kMostShown) tell_user("{} clients may have lost frames by closing", resets_);
+    for (SegmentId id = 0; simulation_ != nullptr && id < vehicle_.segments.size(); ++id) {
+      if (const std::uint64_t count = simulation_->segment(id).displaced(); count != 0)
+        tell_user("{} frames for {} were dropped, since their devices could not send", count,
+                  vehicle_.segments[id].name);
+    }
     if (node_.unsent() > 0) tell_user("the run ended with at least {} frames unsent", node_.unsent());
   }
 
  private:
   [[nodiscard]] bool has_room(const Client& client) const {
-    if (client.segment) return simulation_->segment(*client.segment).has_room();
+    if (client.segment) return simulation_->segment(*client.segment).has_room(simulation_->engine().now());
     return !client.bus || node_.has_room(*client.bus, client.id);
   }
 

@@ -14,17 +14,22 @@
 #include "os/child.hpp"
 #include "os/event_loop.hpp"
 #include "sim/admission.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
 namespace {
 
-// Returns the status as waitpid() gives it. The first signal to stop is passed on, and the second kills it.
-int await_program(os::Child& program, const flatsat::StopSignal& stop) {
+// Returns the status as waitpid() gives it. The first signal to stop goes to the process that is the node, so
+// that a script around it goes on to its end. The second kills them all.
+int await_program(os::Child& program, const os::FileLock& lock, const flatsat::StopSignal& stop) {
   os::EventLoop loop;
-  int next_signal = SIGTERM;
+  bool asked = false;
   const os::EventLoop::Watch ends = loop.on_readable(program.descriptor());
   const os::EventLoop::Watch stops = loop.on_readable(stop.fd(), [&] {
-    if (stop.take()) ::kill(program.pid(), std::exchange(next_signal, SIGKILL));
+    if (!stop.take()) return;
+    if (std::exchange(asked, true)) return program.kill();
+    const pid_t node = lock.holder_of_byte(0).value_or(0);
+    ::kill(node > 0 ? node : -program.pid(), SIGTERM);
   });
   while (!program.has_ended()) loop.run_once();
   return program.wait();
@@ -47,21 +52,26 @@ int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehi
 
   const flatsat::NodeFolder folder(placement.folder, placement.node);
   const std::uint32_t life = folder.lives() + 1;
+  os::FileLock lock(folder.lock_file());
+  if (!lock.try_lock_byte(::getpid()))
+    throw vehicle::InputError(placement.node + " is being started already");
   placement.put_in_environment();
   os::Child program(
       placement.node, [&] { return link::become_program(placement.node, words); }, os::Child::Group::own);
-  const int status = await_program(program, flatsat::StopSignal());
+  const int status = await_program(program, lock, flatsat::StopSignal());
   const bool signalled = WIFSIGNALED(status);
   if (signalled && is_from_outside(WTERMSIG(status)))
     std::raise(WTERMSIG(status));  // a crash of the whole node
-  if (status != 0) {
+  const bool failed = status != 0 || folder.times(life).ended == 0;
+  if (failed) {
     const std::string error = signalled
                                   ? fmt::format("its program ended with {}", ::strsignal(WTERMSIG(status)))
-                                  : fmt::format("its program exited with status {}", WEXITSTATUS(status));
+                                  : fmt::format("its program exited with status {}{}", WEXITSTATUS(status),
+                                                status == 0 ? " before it was stopped" : "");
     fmt::print(stderr, "kestrel: {}: {}\n", placement.node, error);
     if (folder.lives() == life) folder.note_failure(life, signalled ? "signal" : "exit", error);
   }
-  return status != 0 || exists(folder.failure_file(life)) ? kExitBroken : kExitOk;
+  return failed || exists(folder.failure_file(life)) ? kExitBroken : kExitOk;
 }
 
 }  // namespace kestrel::cli

@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bus_address.hpp"
+#include "flatsat/folder.hpp"
+#include "flatsat/status.hpp"
 #include "fleet/roll.hpp"
 #include "link/acceptor.hpp"
 
@@ -37,6 +39,12 @@ std::string standing_fault_text(const json& fault) {
   return fmt::format("{} since {:.3f} s", text, fault.at("since_s").get<double>());
 }
 
+std::string log_text(const json& status) {
+  return fmt::format("log:    {} entries short of f+1 copies, {} still to refill",
+                     status.at("log").at("short_of_copies").get<std::uint64_t>(),
+                     status.at("log").at("to_refill").get<std::uint64_t>());
+}
+
 void print(const json& status) {
   const json& nodes = status.at("nodes");
   fmt::print("{} with {} at {:.3f} s\nhealth: {}\nleader: {}\nview:   {} of {} nodes\nload:   {}, {}\n",
@@ -47,9 +55,7 @@ void print(const json& status) {
   for (const json& fault : status.at("faults")) fmt::print("fault:  {}\n", standing_fault_text(fault));
   fmt::print("so far: {} messages accepted, {} refused\n", status.at("accepted").dump(),
              status.at("refused").dump());
-  fmt::print("log:    {} entries short of f+1 copies, {} still to refill\n\n",
-             status.at("log").at("short_of_copies").get<std::uint64_t>(),
-             status.at("log").at("to_refill").get<std::uint64_t>());
+  fmt::print("{}\n\n", log_text(status));
   if (status.at("stopped")) fmt::print("It is stopped here, until `kestrel step` or `kestrel continue`.\n\n");
   if (const json& held = status.at("held_by"); !held.is_null()) {
     fmt::print("{} has held up the bus for {:.0f} s.\n\n", held.at("node").get<std::string>(),
@@ -77,6 +83,7 @@ class StatusCommand final : public Command {
       fmt::print("{}", json_ ? fleet::roll_json(lines) : fleet::roll_text(lines));
       return kExitOk;
     }
+    if (flatsat::is_folder(address_)) return print_flatsat();
     const std::string text = link::ask(address_, {.role = link::Role::status, .token = bus_token()});
     if (fleet::is_fleet(address_)) return run();  // it has only just begun, and that was its own answer
     if (json_) {
@@ -88,6 +95,23 @@ class StatusCommand final : public Command {
   }
 
  private:
+  [[nodiscard]] int print_flatsat() const {
+    const vehicle::Vehicle vehicle = flatsat::vehicle_of(address_);
+    const auto [view, log] = flatsat::status_of(address_, vehicle);
+    std::vector<std::string> members;
+    for_each_node(view, [&](NodeId node) { members.push_back(vehicle.nodes[node].name); });
+    const json status{{"vehicle", vehicle.name},
+                      {"view", members},
+                      {"log", {{"short_of_copies", log.short_of_copies}, {"to_refill", log.to_refill}}}};
+    if (json_) {
+      fmt::print("{}\n", status.dump());
+    } else {
+      fmt::print("{} on a flatsat\nview:   {} of {} nodes\n{}\n", vehicle.name, members.size(),
+                 vehicle.nodes.size(), log_text(status));
+    }
+    return kExitOk;
+  }
+
   std::string address_;
   bool json_ = false;
 };

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <fstream>
 
+#include "flatsat/mapped.hpp"
 #include "os/retry.hpp"
 #include "record/chunk_file.hpp"
 #include "vehicle/text_file.hpp"
@@ -35,6 +37,12 @@ std::vector<fs::path> vehicle_files(const fs::path& folder) {
 }
 
 }  // namespace
+
+BootId this_boot() {
+  BootId boot{};
+  std::ifstream("/proc/sys/kernel/random/boot_id").getline(boot.data(), boot.size());
+  return boot;
+}
 
 bool is_folder(const fs::path& folder) {
   return !folder.empty() && !exists(folder / record::kRecordFile) && !vehicle_files(folder).empty();
@@ -70,15 +78,15 @@ void NodeFolder::prepare(const vehicle::Vehicle& vehicle) const {
 
 // A life that has just been killed may take a moment to end.
 os::FileLock NodeFolder::lock() const {
-  os::FileLock held(own_ / "lock");
+  os::FileLock held(lock_file());
   if (!os::retry(5ms, 1s, [&] { return held.try_lock_byte(0); }))
     throw InputError(fmt::format("{} is running in {}; stop it first", name_, root_.string()));
   return held;
 }
 
 Nanos NodeFolder::agree_on_wall_offset(Nanos proposed) const {
-  std::string boot;
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return proposed;
+  const std::string boot = this_boot().data();
+  if (boot.empty()) return proposed;
   const fs::path clocks = root_ / "clocks";
   fs::create_directories(clocks);
   os::FileLock held(clocks / "lock");
@@ -93,18 +101,24 @@ void NodeFolder::note_failure(std::uint32_t life, std::string_view cause, std::s
     vehicle::write_text(failure_file(life), fmt::format("{}\n{}", cause, error));
 }
 
+std::optional<pid_t> NodeFolder::process() const { return os::FileLock(lock_file()).holder_of_byte(0); }
+
 std::uint32_t NodeFolder::lives() const {
-  std::uint32_t count = 0;
-  while (exists(history_file(count + 1))) ++count;
-  return count;
+  constexpr std::string_view kPrefix = "life-";
+  auto last = static_cast<std::uint32_t>(state().life);
+  std::error_code has_none;
+  for (const fs::directory_entry& entry : fs::directory_iterator(own_, has_none)) {
+    const std::string name = entry.path().filename();
+    std::uint32_t life = 0;
+    if (name.starts_with(kPrefix)) std::from_chars(&name[kPrefix.size()], name.data() + name.size(), life);
+    if (entry.path() == history_file(life) || entry.path() == times_file(life)) last = std::max(last, life);
+  }
+  return last;
 }
 
-// After a power cut the file may be empty.
-LifeTimes NodeFolder::times(std::uint32_t life) const {
-  std::array<char, sizeof(LifeTimes)> bytes{};
-  std::ifstream(times_file(life), std::ios::binary).read(bytes.data(), bytes.size());
-  return std::bit_cast<LifeTimes>(bytes);
-}
+NodeState NodeFolder::state() const { return read_mapped<NodeState>(state_file()); }
+
+LifeTimes NodeFolder::times(std::uint32_t life) const { return read_mapped<LifeTimes>(times_file(life)); }
 
 fs::path NodeFolder::file(std::uint32_t life, std::string_view kind) const {
   return own_ / fmt::format("life-{}.{}", life, kind);

@@ -4,6 +4,7 @@
 //   clocks/BOOT                   the wall clock less the steady one, for one boot of one machine
 //   disks/node-NN/                a computer's log, as in a run's folder
 //   nodes/NAME/vehicle.toml       the vehicle that the node runs
+//   nodes/NAME/state              a NodeState
 //   nodes/NAME/life-N.jsonl       the history of one life, in microseconds of the wall clock
 //   nodes/NAME/life-N.times       a LifeTimes
 //   nodes/NAME/life-N.failure     if its program failed: the cause on one line, and then the error
@@ -12,17 +13,39 @@
 #include <filesystem>
 
 #include "os/file_lock.hpp"
+#include "protocol/stack.hpp"
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::flatsat {
+
+// Of a machine. All zeros if it is not known.
+using BootId = std::array<char, 40>;
+BootId this_boot();
 
 // By the wall clock. A node keeps these up to date in a mapped file, since it cannot say when it is killed.
 struct LifeTimes {
   Nanos started{};
   Nanos alive{};
-  // Vehicle time is the wall clock less this, or 0 if it has never been known. It stands in for a battery
-  // clock.
+  Nanos vehicle_zero{};             // up to 0.6.0, what is now in NodeState
+  std::uint64_t history_bytes = 0;  // the history is cut short if it has fewer
+  std::uint64_t ended = 0;          // in good order, and then synced
+  BootId boot{};
+};
+
+// What a node must know at its next start, whichever histories have been deleted, and how it stands now.
+struct NodeState {
+  static constexpr Nanos kPublishEvery = std::chrono::milliseconds(20);
+
+  std::uint64_t life = 0;
+  BootId boot{};
+  // These stand in for a battery clock. Vehicle time is the wall clock less the first, unless that is 0.
   Nanos vehicle_zero{};
+  Nanos vehicle_time{};  // the last that it knew
+  Nanos steady_zero{};   // as vehicle_zero, for the steady clock of this boot:
+  BootId clock_boot{};
+  Nanos published_at{};  // by the steady clock
+  NodeSet view = 0;      // empty unless it is a member
+  protocol::Shortfall shortfall{};
 };
 
 // Whether any node has run with that folder.
@@ -39,13 +62,19 @@ class NodeFolder {
   void prepare(const vehicle::Vehicle& vehicle) const;
   // Throws vehicle::InputError if the node is running.
   [[nodiscard]] os::FileLock lock() const;
+  // The process that runs the node, or 0 if that is in another container.
+  [[nodiscard]] std::optional<pid_t> process() const;
   // The first that any node has proposed since this machine booted. So their histories keep one time, even if
   // the wall clock is set.
   [[nodiscard]] Nanos agree_on_wall_offset(Nanos proposed) const;
   // Keeps only the first of a life.
   void note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const;
 
+  // The number of the last. The files of any may be missing.
   [[nodiscard]] std::uint32_t lives() const;
+  [[nodiscard]] NodeState state() const;
+  [[nodiscard]] std::filesystem::path state_file() const { return own_ / "state"; }
+  [[nodiscard]] std::filesystem::path lock_file() const { return own_ / "lock"; }
   [[nodiscard]] LifeTimes times(std::uint32_t life) const;
   [[nodiscard]] std::filesystem::path vehicle_file() const { return own_ / "vehicle.toml"; }
   [[nodiscard]] std::filesystem::path history_file(std::uint32_t life) const { return file(life, "jsonl"); }

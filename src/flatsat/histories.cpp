@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "flatsat/folder.hpp"
@@ -16,6 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
+
+// Linux writes a file out within this time, even if nobody syncs it.
+constexpr Nanos kMostLostInACut = 35s;
 
 struct Time {
   Nanos value{};
@@ -38,8 +42,17 @@ std::optional<Time> time_in(std::string_view line, std::string_view quoted_key) 
 void for_each_whole_line(const fs::path& file, auto visit) {
   std::ifstream lines(file);
   for (std::string line; std::getline(lines, line) && !lines.eof() && line.find('\0') == std::string::npos;) {
-    if (!visit(line)) return;
+    visit(line);
   }
+}
+
+// kNever if nothing is left of that life.
+Nanos start_of(const NodeFolder& own, std::uint32_t life) {
+  if (const Nanos started = own.times(life).started; started != Nanos{0}) return started;
+  std::string line;
+  std::ifstream lines(own.history_file(life));
+  const std::optional<Time> time = std::getline(lines, line).eof() ? std::nullopt : time_in(line, R"("t")");
+  return time ? time->value - 2us : kNever;
 }
 
 class Merger {
@@ -50,7 +63,10 @@ class Merger {
       const NodeFolder own(folder, node.name);
       const std::uint32_t lives = own.lives();
       if (lives != 0 && ::access(folder.c_str(), W_OK) == 0) locks_.push_back(own.lock());
-      for (std::uint32_t life = 1; life <= lives; ++life) note_first_view(own.history_file(life));
+      for (std::uint32_t life = 1; life <= lives; ++life) {
+        note_views(own.history_file(life));
+        lives_.push_back(own.times(life));
+      }
     }
     if (zero_ == kNever) {
       throw vehicle::InputError(fmt::format(
@@ -61,24 +77,29 @@ class Merger {
   void add_node(NodeId node) {
     const NodeFolder own(folder_, vehicle_.nodes[node].name);
     const std::uint32_t lives = own.lives();
-    const bool late = lives == 0 || own.times(1).started > zero_;
-    if (late) add({.kind = record::FaultKind::crash, .node = node});
-    Nanos last = std::min(own.times(1).started, zero_);
+    Nanos first = kNever;
+    for (std::uint32_t life = 1; life <= lives && first == kNever; ++life) first = start_of(own, life);
+    bool off = first > zero_;
+    if (off) add({.kind = record::FaultKind::crash, .node = node});
+    Nanos last = std::min(first, zero_);
+    Nanos missing_since = kNever;
     for (std::uint32_t life = 1; life <= lives; ++life) {
-      const LifeTimes times = own.times(life);
-      last = std::max(last + 1us, times.started);
-      if (life > 1 || late) add({.at = last - zero_, .kind = record::FaultKind::restart, .node = node});
-      for_each_whole_line(own.history_file(life), [&](std::string& line) {
-        last = std::max(last, add(line));
-        return true;
-      });
-      last = std::max(last, times.alive) + 1us;
-      add({.at = last - zero_, .kind = record::FaultKind::crash, .node = node});
+      const Nanos started = start_of(own, life);
+      if (started == kNever) {
+        missing_since = std::min(missing_since, last);
+      } else {
+        last = std::max(last + 1us, started);
+        if (missing_since != kNever) add_unrecorded(node, std::exchange(missing_since, kNever), last);
+        if (std::exchange(off, true))
+          add({.at = last - zero_, .kind = record::FaultKind::restart, .node = node});
+        last = add_life(node, own, life, last);
+      }
       if (!exists(own.failure_file(life))) continue;
       const std::string text = vehicle::read_text(own.failure_file(life));
       failures.push_back({last - zero_, vehicle_.nodes[node].name, life, text.substr(0, text.find('\n')),
                           text.substr(text.find('\n') + 1)});
     }
+    if (missing_since != kNever) add_unrecorded(node, missing_since, kNever);
   }
 
   // They come first, so that the parser's line numbers are that file's.
@@ -91,13 +112,55 @@ class Merger {
   std::vector<record::ProgramFailure> failures;
 
  private:
-  void note_first_view(const fs::path& history) {
+  void note_views(const fs::path& history) {
     for_each_whole_line(history, [&](const std::string& line) {
       const std::optional<Time> at =
           line.starts_with(R"({"ev":"view")") ? time_in(line, R"("t")") : std::nullopt;
-      if (at) zero_ = std::min(zero_, at->value);
-      return !at;
+      if (!at) return;
+      zero_ = std::min(zero_, at->value);
+      views_.emplace(at->value, line.substr(std::min(line.find('['), line.size())));
     });
+  }
+
+  // Returns when its history ends, which counts as its crash.
+  Nanos add_life(NodeId node, const NodeFolder& own, std::uint32_t life, Nanos last) {
+    const LifeTimes times = own.times(life);
+    std::uint64_t bytes = 0;
+    for_each_whole_line(own.history_file(life), [&](std::string& line) {
+      bytes += line.size() + 1;
+      last = std::max(last, add(line));
+    });
+    const bool cut_short = bytes < times.history_bytes || !exists(own.history_file(life));
+    last = std::max(last, cut_short ? kLongAgo : times.alive) + 1us;
+    Nanos until = std::max(last, times.alive);
+    const bool may_have_run_on = may_have_lost_power(times, own.times(life + 1));
+    if (may_have_run_on) {
+      const std::string name = fmt::format("{:?}", vehicle_.nodes[node].name);
+      const auto removal = std::find_if(views_.upper_bound(until), views_.end(), [&](const auto& view) {
+        return view.second.find(name) == std::string::npos;
+      });
+      until = std::min({until + kMostLostInACut, std::max(start_of(own, life + 1), last),
+                        removal == views_.end() ? kNever : removal->first});
+    }
+    if (until > last) add_unrecorded(node, last, until);
+    add({.at = last - zero_, .kind = record::FaultKind::crash, .node = node});
+    return last;
+  }
+
+  // A kill loses no line. It is told from a power cut by the machine's having run on.
+  [[nodiscard]] bool may_have_lost_power(const LifeTimes& life, const LifeTimes& next) const {
+    const auto outlasts = [&](const LifeTimes& other) {
+      return other.boot == life.boot && other.alive > life.alive + (other.ended != 0 ? 0s : kMostLostInACut);
+    };
+    return life.boot == BootId{} || (life.ended == 0 && life.boot != next.boot && life.boot != this_boot() &&
+                                     std::ranges::none_of(lives_, outlasts));
+  }
+
+  void add_unrecorded(NodeId node, Nanos from, Nanos until) {
+    add({.at = from - zero_,
+         .until = until == kNever ? kNever : until - zero_,
+         .kind = record::FaultKind::unrecorded,
+         .node = node});
   }
 
   // Returns its time by the wall clock.
@@ -123,6 +186,8 @@ class Merger {
   const vehicle::Vehicle& vehicle_;
   record::LineFormat format_;
   std::vector<os::FileLock> locks_;
+  std::vector<LifeTimes> lives_;
+  std::multimap<Nanos, std::string> views_;  // the end of each line, with the members
   Nanos zero_ = kNever;
 };
 

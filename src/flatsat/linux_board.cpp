@@ -10,7 +10,7 @@ constexpr Nanos kLookEvery = std::chrono::microseconds(500);
 
 LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
                        const Disk& disk, SegmentSockets& segments, LifeRecord& record)
-    : socket_(interface),
+    : socket_(interface, hardware.rejoin_time() / 2),
       jitter_(hardware.jitter),
       pause_(pause),
       disk_(disk),
@@ -24,34 +24,41 @@ firmware::Input LinuxBoard::wait(Nanos until) {
   using Kind = firmware::Input::Kind;
   for (bool stops = false;;) {
     // The event first, so that none is later than `now`.
-    const std::optional<can::Event> event = stops ? std::nullopt : read();
+    const Nanos heard_at = segments_.peek();
+    if (!stops && !next_) next_ = read();
     const Nanos before = due_;
     const Nanos now = read_clock();
     if (stops) {
-      record_.add(record::Fault{.at = now, .kind = record::FaultKind::leave});
+      record_.add(record::Fault{.at = now, .kind = record::FaultKind::switch_off});
       return {now, {}, Kind::switch_off};
     }
-    if (event) {
-      note_trouble(*event, now);
-      return {now, *event, Kind::event};
+    if (next_) {
+      // Two gateways must agree on whether a frame came before a view. After a stall that is too late.
+      if (heard_at < next_->at + jitter_ && now < heard_at + pause_)
+        return {now, segments_.take(now), Kind::segment};
+      const can::Event event = *next_;
+      next_.reset();
+      note_trouble(event, now);
+      return {now, event, Kind::event};
     }
     if (now >= before + pause_) continue;  // it may have been paused since it looked at the socket
     if (until == kLongAgo) return {now};
     if (disk_.log && disk_.log->syncing() && disk_.medium->has_synced()) {
       const bool ok = disk_.log->finish_sync();
       disk_.log->next_sync();
+      ok ? note(disk_fails_.end(now)) : disk_fails_.begin({.at = now, .kind = record::FaultKind::sync_fail});
       return {now, {}, ok ? Kind::synced : Kind::sync_failed};
     }
     if (now >= until) return {now};
     // Segments come last, so that a babbling device holds nothing else up, not even the signal to stop.
     if (std::exchange(heard_segment_, false) && stop_.take()) {
       stops = true;
-    } else if (const std::optional<can::Event> heard = segments_.serve(now)) {
-      heard_segment_ = true;
-      return {now, *heard, Kind::segment};
-    } else {
-      stops = sleep(now, until);
+      continue;
     }
+    segments_.write(now);
+    heard_segment_ = heard_at != kNever;
+    if (heard_segment_) return {now, segments_.take(now), Kind::segment};
+    stops = sleep(now, until);
   }
 }
 
@@ -70,6 +77,8 @@ Nanos LinuxBoard::read_clock() {
   const Nanos now = socketcan::steady_now();
   if (now >= due_ + pause_)
     record_.add(record::Fault{.at = due_, .until = now, .kind = record::FaultKind::pause});
+  note(off_the_bus_.go_on(now));
+  note(disk_fails_.go_on(now));
   record_.note_alive(now);
   return due_ = now;
 }
@@ -100,13 +109,14 @@ void LinuxBoard::note_trouble(const can::Event& event, Nanos now) {
   using enum record::FaultKind;
   if (event.kind == can::EventKind::send_failed && !event.unacknowledged)
     record_.add(record::Fault{.at = now, .kind = omission, .buses = bus_bit(0)});
-  // Its line waits for its end, which is the next event.
-  if (std::optional<record::Fault> over = std::exchange(off_the_bus_, std::nullopt)) {
-    over->until = now;
-    record_.add(*over);
-  }
+  note(off_the_bus_.end(now));
   if (event.state == can::ErrorState::bus_off || event.working == 0)
-    off_the_bus_ = {.at = event.at, .kind = event.working == 0 ? link_down : bus_off, .buses = bus_bit(0)};
+    off_the_bus_.begin(
+        {.at = event.at, .kind = event.working == 0 ? link_down : bus_off, .buses = bus_bit(0)});
+}
+
+void LinuxBoard::note(const std::optional<record::Fault>& fault) {
+  if (fault) record_.add(*fault);
 }
 
 }  // namespace kestrel::flatsat

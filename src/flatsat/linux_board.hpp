@@ -6,6 +6,7 @@
 
 #include "disk/disk_log.hpp"
 #include "firmware/board.hpp"
+#include "flatsat/lasting_fault.hpp"
 #include "flatsat/life_record.hpp"
 #include "flatsat/own_disk.hpp"
 #include "flatsat/segment_sockets.hpp"
@@ -38,6 +39,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   Nanos read_clock();
   void write();
   std::optional<can::Event> read();
+  void note(const std::optional<record::Fault>& fault);
   void note_trouble(const can::Event& event, Nanos now);
   // Returns whether the node has been asked to stop.
   bool sleep(Nanos now, Nanos until);
@@ -53,7 +55,9 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   can::Frame handed_;           // last
   bool unwritten_ = false;      // the kernel has yet to take that
   bool heard_segment_ = false;  // since it last looked for a signal
-  std::optional<record::Fault> off_the_bus_;
+  std::optional<can::Event> next_;
+  LastingFault off_the_bus_;  // until the next event
+  LastingFault disk_fails_;
   Nanos last_event_ = kLongAgo;
   Nanos due_ = kNever;  // by when it should next read the clock
 };

@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include <charconv>
+#include <cstring>
 #include <random>
 #include <sstream>
 
@@ -66,6 +68,38 @@ void require_segments(const Placement& placement, const vehicle::Vehicle& vehicl
   }
 }
 
+bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan) {
+  constexpr int kBeats = 4;
+  socketcan::Socket socket(interface);
+  for (const Nanos until = socketcan::steady_now() + kBeats * plan.timing.beat;
+       socketcan::steady_now() < until;) {
+    pollfd file{socket.fd(), POLLIN, 0};
+    ::poll(&file, 1, 1);
+    const std::optional<can::Event> event = socket.read();
+    if (event && event->kind == can::EventKind::received &&
+        plan.use_of(event->frame).kind == core::Kind::beat)
+      return true;
+  }
+  return false;
+}
+
+// A clock that starts ahead of the group's stands still, so a guess serves only to found a group.
+std::optional<Nanos> battery_offset(const LifeRecord& record, bool computer,
+                                    const socketcan::Interface& interface, const core::Plan& plan) {
+  if (record.battery_offset() || !computer || !record.guessed_offset()) return record.battery_offset();
+  return hears_a_group(interface, plan) ? std::nullopt : record.guessed_offset();
+}
+
+// A script may stand between the command and this process, and then nothing else ends it with the command.
+void die_with_command(const os::FileLock& lock, const std::stop_token& stop) {
+  const char* command = std::getenv("KESTREL_COMMAND");
+  int byte = 0;
+  if (command != nullptr) std::from_chars(command, command + std::strlen(command), byte);
+  for (; byte != 0 && !stop.stop_requested(); std::this_thread::sleep_for(NodeState::kPublishEvery)) {
+    if (!lock.holder_of_byte(byte)) ::kill(::getpid(), SIGKILL);
+  }
+}
+
 template <class Stack>
 void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot,
          LinuxBoard& board, node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
@@ -78,6 +112,7 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
     RecordingRunner runner(boot, vehicle, application, arena, record);
     Whole stack(plan, boot.self,
                 {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
+    record.status = [&] { return stack.status(); };
     if (arena.fits()) return runner.run(board, stack, plan);
     memory.resize(arena.used());
   }
@@ -90,6 +125,7 @@ void Placement::put_in_environment() const {
   ::setenv("KESTREL_DIR", absolute(folder).c_str(), 1);
   ::setenv("KESTREL_NODE", node.c_str(), 1);
   ::setenv("KESTREL_SEGMENTS", fmt::to_string(fmt::join(segments, " ")).c_str(), 1);
+  ::setenv("KESTREL_COMMAND", std::to_string(::getpid()).c_str(), 1);
   ::unsetenv("KESTREL_BUS");
 }
 
@@ -140,9 +176,11 @@ void run(const Placement& placement, node::Application& application) {
   ::prctl(PR_SET_TIMERSLACK, 1);
 
   const os::FileLock lock = folder.lock();
+  const std::jthread watcher([&](const std::stop_token& stop) { die_with_command(lock, stop); });
   OwnDisk own(plan, self, placement.folder);
   LifeRecord record(folder, vehicle, self);
   const Disk disk = open_disk(own, vehicle, self, record);
+  const std::optional<Nanos> offset = battery_offset(record, disk.log != nullptr, interface, plan);
   // Last, so that no frames pile up in the socket while the disk is read.
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);
@@ -151,12 +189,13 @@ void run(const Placement& placement, node::Application& application) {
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
                             .entropy = std::uniform_int_distribution<std::uint64_t>()(source),
-                            .battery_offset = record.battery_offset(),
+                            .battery_offset = offset,
                             .store = disk.log.get(),
                             .life = record.life(),
                             .self = self};
   (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
                                                      disk.log.get());
+  record.note_orderly_end();
 }
 
 }  // namespace kestrel::flatsat

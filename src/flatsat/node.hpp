@@ -15,6 +15,7 @@ struct Placement {
   std::string node;
   std::vector<std::string> segments{};  // of a gateway, each as SEGMENT=INTERFACE
 
+  // The node then lives only while this process locks the byte of the node's lock file that has its id.
   void put_in_environment() const;
   static std::optional<Placement> from_environment();
 };

@@ -10,40 +10,57 @@ SegmentSockets::SegmentSockets(const socketcan::SegmentInterfaces& interfaces,
                    Port{socketcan::Socket(interface), vehicle.segments[segment].station_of(self).value()});
 }
 
-std::optional<can::Event> SegmentSockets::serve(Nanos now) {
-  for (auto& [segment, port] : ports_) {
-    if (port.busy || !port.waiting || !port.socket.write(*port.waiting)) continue;
-    port.busy = true;
-    port.waiting.reset();
-  }
-  // In turn, so that a babbler on one segment does not keep another from being read.
-  for (std::size_t tried = 0; tried < ports_.size(); ++tried) {
-    auto next = ports_.upper_bound(last_read_);
-    if (next == ports_.end()) next = ports_.begin();
-    last_read_ = next->first;
-    if (const std::optional<can::Event> event = read(next->first, next->second, now)) return event;
-  }
-  return std::nullopt;
+void SegmentSockets::write(Nanos now) {
+  for (auto& [segment, port] : ports_) write(segment, port, now);
 }
 
-std::optional<can::Event> SegmentSockets::read(SegmentId segment, Port& port, Nanos now) {
-  using enum can::EventKind;
-  std::optional<can::Event> event = port.socket.read();
-  if (!event) return event;
-  // After the last two, the echo may never come.
-  if (event->kind == sent || event->kind == overrun || event->state == can::ErrorState::bus_off)
-    port.busy = false;
-  if (event->kind == sent || event->kind == received) {
-    record::SegmentLine line{.at = now, .frame = event->frame, .segment = segment};
-    (event->kind == sent ? line.senders : line.receivers) = only(port.station);
-    record_.add_segment_frame(line);
+void SegmentSockets::write(SegmentId segment, Port& port, Nanos now) {
+  if (!port.waiting || port.handed) return;
+  if (port.socket.write(*port.waiting)) {
+    port.handed = port.waiting;
+  } else if (now >= port.off_until) {
+    // Ahead of time, since the checker would otherwise miss the command before it knows why.
+    port.off_until = now + kOffAtATime;
+    record_.add(record::SegmentLine{
+        .at = now,
+        .segment = segment,
+        .kind = record::SegmentLine::Kind::fault,
+        .fault = {
+            .at = now, .until = port.off_until, .kind = record::FaultKind::link_down, .node = port.station}});
   }
-  event->bus = segment;
+}
+
+// In turn, so that a babbler on one segment does not keep another from being read.
+Nanos SegmentSockets::peek() {
+  for (std::size_t tried = 0; !next_ && tried < ports_.size(); ++tried) {
+    auto port = ports_.upper_bound(last_read_);
+    if (port == ports_.end()) port = ports_.begin();
+    last_read_ = port->first;
+    next_ = port->second.socket.read();
+  }
+  return next_ ? next_->at : kNever;
+}
+
+can::Event SegmentSockets::take(Nanos now) {
+  using enum can::EventKind;
+  can::Event event = std::exchange(next_, std::nullopt).value();
+  event.bus = last_read_;
+  Port& port = ports_.at(last_read_);
+  // An overrun may have cost it the echo, and no command may go twice.
+  const bool may_be_sent = event.kind == overrun && event.working != 0 && port.waiting == port.handed;
+  if (may_be_sent || (event.kind == sent && port.waiting == event.frame)) port.waiting.reset();
+  if (socketcan::frees_adapter(event)) port.handed.reset();
+  if (event.kind == sent || event.kind == received) {
+    record::SegmentLine line{.at = now, .frame = event.frame, .segment = event.bus};
+    (event.kind == sent ? line.senders : line.receivers) = only(port.station);
+    record_.add(line);
+  }
   return event;
 }
 
 bool SegmentSockets::must_retry() const {
-  return std::ranges::any_of(ports_, [](const auto& one) { return one.second.waiting && !one.second.busy; });
+  return std::ranges::any_of(ports_,
+                             [](const auto& one) { return one.second.waiting && !one.second.handed; });
 }
 
 std::vector<int> SegmentSockets::descriptors() const {

@@ -108,6 +108,13 @@ void Device::take_from_outside(const Outgoing& outgoing) {
   if (running()) waiting_.push_back(outgoing);
 }
 
+std::size_t Device::make_way_for(const can::Frame& frame, std::size_t most) {
+  const std::size_t before = waiting_.size();
+  std::erase_if(waiting_, [&](const Outgoing& old) { return urgency(old) == frame.arbitration_key(); });
+  while (waiting_.size() >= most) waiting_.pop_front();
+  return before - waiting_.size();
+}
+
 std::optional<Outgoing> Device::next(Nanos now) {
   if (babbles_ == 0) return waiting_.empty() ? std::nullopt : std::optional(waiting_.front());
   if (!babbled_) {

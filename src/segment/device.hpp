@@ -41,6 +41,8 @@ class Device {
 
   // Frames from outside go in their own order. The first ends the device's own traffic for good.
   void take_from_outside(const Outgoing& outgoing);
+  // Drops those with its identifier, and the oldest until fewer than `most` wait. Returns how many.
+  std::size_t make_way_for(const can::Frame& frame, std::size_t most);
   [[nodiscard]] std::size_t waiting() const { return waiting_.size(); }
 
   // What its mailbox should hold.

@@ -96,12 +96,16 @@ void PlainBus::send(const can::Frame& frame, Outsider from) {
   const NodeId station = mapping != nullptr ? mapping->device : segment_.stations();
   // Only now, so that watching never changes a run.
   if (mapping == nullptr && !contains(wire_.powered(), station)) wire_.power_on(station);
+  Seat& seat = seats_.at(station - segment_.gateways.size());
+  if (seat.device.waiting() == 0) seat.moved_at = wire_.now();
+  if (is_stuck(seat, wire_.now())) displaced_ += seat.device.make_way_for(frame, kMostFromOutside);
   device(station).take_from_outside({frame, vehicle_time(), from});
 }
 
-bool PlainBus::has_room() const {
-  return std::ranges::all_of(seats_,
-                             [](const Seat& seat) { return seat.device.waiting() < kMostFromOutside; });
+bool PlainBus::has_room(Nanos now) const {
+  return std::ranges::all_of(seats_, [&](const Seat& seat) {
+    return seat.device.waiting() < kMostFromOutside || is_stuck(seat, now);
+  });
 }
 
 void PlainBus::feed(Seat& seat) {
@@ -151,6 +155,7 @@ void PlainBus::take_frame(const wire::Report& report) {
       from = own->from;
     }
     if (!contains(report.senders, seat.station)) continue;
+    seat.moved_at = line.at;
     seat.device.on_sent(frame);
     if (!wire_.holds(seat.station, 0, 0)) seat.loaded.reset();
     feed(seat);

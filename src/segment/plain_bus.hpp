@@ -53,17 +53,24 @@ class PlainBus {
   [[nodiscard]] std::optional<std::string_view> objection(const can::Frame& frame) const;
   // It is sent by the device that has its identifier, or else by a guest.
   void send(const can::Frame& frame, Outsider from);
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_room(Nanos now) const;
+  // Frames from outside that gave way to later ones, at a device that could not send.
+  [[nodiscard]] std::uint64_t displaced() const { return displaced_; }
+  [[nodiscard]] Nanos command_timeout() const { return segment_.command_timeout; }
 
  private:
   struct Seat {
     Device device;
     NodeId station = 0;
     std::optional<Outgoing> loaded{};
+    Nanos moved_at{};  // when it last sent a frame, or had none to send
   };
 
   [[nodiscard]] Nanos vehicle_time() const { return wire_.now() - zero_; }
   [[nodiscard]] const vehicle::Mapping* mapping_of(const can::Frame& frame) const;
+  [[nodiscard]] bool is_stuck(const Seat& seat, Nanos now) const {
+    return now > seat.moved_at + segment_.usual_timeout();
+  }
   void feed(Seat& seat);
   void take_output();
   void take_frame(const wire::Report& report);
@@ -79,6 +86,7 @@ class PlainBus {
   Nanos zero_{};
   Nanos moved_at_{};    // the last frame, or the stop
   Nanos next_round_{};  // when some device may next have another frame to send
+  std::uint64_t displaced_ = 0;
   bool ended_ = false;
 };
 

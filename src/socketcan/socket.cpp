@@ -1,9 +1,12 @@
 #include "socketcan/socket.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <linux/can.h>
 #include <linux/can/error.h>
 #include <linux/can/raw.h>
+#include <linux/sock_diag.h>
+#include <net/if.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -16,6 +19,9 @@ namespace {
 
 constexpr int kReceiveBufferBytes = 1 << 21;  // or as much of it as net.core.rmem_max allows
 constexpr int kPassiveErrors = 128;
+constexpr Nanos kLookAtLinkEvery = std::chrono::milliseconds(1);
+constexpr Nanos kSlowestEcho = std::chrono::milliseconds(20);
+constexpr int kIdleBits = 400;  // in which a waiting frame would have been sent
 
 Nanos nanos_of(const timespec& time) { return std::chrono::seconds(time.tv_sec) + Nanos{time.tv_nsec}; }
 
@@ -37,6 +43,17 @@ std::optional<Value> note_in(msghdr& message, int type) {
     return value;
   }
   return std::nullopt;
+}
+
+// Not by an ioctl, which looks for a module if there is no such interface.
+bool is_running(const std::string& name) {
+  ifaddrs* all = nullptr;
+  if (::getifaddrs(&all) != 0) return false;
+  bool running = false;
+  for (const ifaddrs* one = all; one != nullptr; one = one->ifa_next)
+    running |= name == one->ifa_name && (one->ifa_flags & IFF_RUNNING) != 0;
+  ::freeifaddrs(all);
+  return running;
 }
 
 std::optional<can::Event> error_of(const can_frame& frame) {
@@ -81,8 +98,15 @@ std::optional<can::Event> event_of(const can_frame& frame, bool own) {
   return event;
 }
 
-Socket::Socket(const Interface& interface) try
-    : name_(interface.name),
+bool frees_adapter(const can::Event& event) {
+  using enum can::EventKind;
+  return event.kind == sent || event.kind == flushed || event.kind == overrun ||
+         event.state == can::ErrorState::bus_off;
+}
+
+Socket::Socket(const Interface& interface, Nanos patience) try
+    : interface_(interface),
+      patience_(patience),
       socket_(os::checked(::socket(PF_CAN, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, CAN_RAW), "socket")) {
   const auto set = [&](int level, int option, int value) {
     os::checked(::setsockopt(fd(), level, option, &value, sizeof value), "setsockopt");
@@ -92,16 +116,76 @@ Socket::Socket(const Interface& interface) try
   set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(SOL_SOCKET, SO_RXQ_OVFL, 1);
   set(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
-  sockaddr_can address{};
-  address.can_family = AF_CAN;
-  address.can_ifindex = interface.index;
-  os::checked(::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
+  os::checked(bind(), "bind");
 } catch (const std::system_error& error) {
   throw vehicle::InputError(
       fmt::format("cannot open a raw CAN socket on {}: {}", interface.name, error.what()));
 }
 
+int Socket::bind() const {
+  const can_filter every_frame{};  // the removal of an interface takes the socket's filter with it
+  if (::setsockopt(fd(), SOL_CAN_RAW, CAN_RAW_FILTER, &every_frame, sizeof every_frame) != 0) return -1;
+  sockaddr_can address{};
+  address.can_family = AF_CAN;
+  address.can_ifindex = interface_.index;
+  return ::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
 std::optional<can::Event> Socket::read() {
+  const bool dropped = has_dropped_frame();  // first, so that an echo cannot come in between
+  std::optional<can::Event> event = receive();
+  if (!event && dropped) event = {.at = steady_now(), .kind = can::EventKind::flushed};
+  event ? follow(*event) : static_cast<void>(is_ready());
+  return event;
+}
+
+void Socket::follow(const can::Event& event) {
+  using enum can::EventKind;
+  if (event.kind == received) heard_at_ = event.at;
+  if (frees_adapter(event)) written_at_ = kNever;
+  if (event.state == can::ErrorState::bus_off) {
+    // Not every driver tells of its restart.
+    next_look_ = event.at + std::chrono::milliseconds(interface_.restart_ms.value_or(0));
+  } else if (event.working == 0 || (event.kind == flushed && next_look_ != kNever)) {
+    next_look_ = event.at;
+  }
+}
+
+// Linux takes frames, and drops them without a word, from a bus-off until some time after the restart.
+bool Socket::is_ready() try {
+  if (next_look_ == kNever) return true;
+  if (steady_now() < next_look_) return false;
+  next_look_ = steady_now() + kLookAtLinkEvery;
+  if (!is_running(interface_.name)) return false;
+  // This waits for the kernel to give it its queue back. An adapter that is plugged in again is a new one.
+  const Interface found = find_interface(interface_.name);
+  if (found.index != interface_.index && unfitness(found, static_cast<int>(interface_.bitrate.value_or(0)))) {
+    next_look_ += kSlowestEcho;
+    return false;
+  }
+  interface_ = found;
+  if (bind() != 0) return false;
+  next_look_ = kNever;
+  return true;
+} catch (const vehicle::InputError&) {
+  return false;  // it has gone again
+}
+
+// A station that sends also acknowledges, so on an idle bus the adapter cannot still have the frame.
+bool Socket::has_dropped_frame() const {
+  if (written_at_ == kNever) return false;
+  const Nanos now = steady_now();
+  const Nanos idle =
+      Nanos{std::chrono::seconds(kIdleBits)} / std::max(interface_.bitrate.value_or(1'000'000), 1U);
+  const bool had_its_chance = heard_at_ > written_at_ + kSlowestEcho && now > heard_at_ + idle;
+  if (!had_its_chance && now < written_at_ + patience_) return false;
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_WMEM_ALLOC] == 0;
+}
+
+std::optional<can::Event> Socket::receive() {
   for (std::optional<can::Event> event = std::exchange(after_overrun_, std::nullopt);;) {
     if (event) return event;
     can_frame frame{};
@@ -114,9 +198,9 @@ std::optional<can::Event> Socket::read() {
     message.msg_controllen = notes.size();
     if (::recvmsg(fd(), &message, 0) < 0) {
       if (errno == EAGAIN) return std::nullopt;
-      if (errno == ENETDOWN)
+      if (errno == ENETDOWN || errno == ENODEV)
         return can::Event{.at = steady_now(), .kind = can::EventKind::overrun, .working = 0};
-      throw std::system_error(errno, std::generic_category(), name_);
+      throw std::system_error(errno, std::generic_category(), interface_.name);
     }
     const auto stamp = note_in<timespec>(message, SCM_TIMESTAMPNS);
     const Nanos at = stamp ? to_steady(nanos_of(*stamp)) : steady_now();
@@ -130,13 +214,18 @@ std::optional<can::Event> Socket::read() {
 }
 
 bool Socket::write(const can::Frame& frame) {
+  if (!is_ready()) return false;
   can_frame out{};
   out.can_id = frame.id | (frame.extended ? CAN_EFF_FLAG : 0) | (frame.remote ? CAN_RTR_FLAG : 0);
   out.len = std::min<std::uint8_t>(frame.dlc, CAN_MAX_DLEN);
   std::ranges::copy(frame.data, out.data);
-  if (::write(fd(), &out, sizeof out) >= 0) return true;
-  if (errno == ENOBUFS || errno == EAGAIN || errno == ENETDOWN) return false;
-  throw std::system_error(errno, std::generic_category(), name_);
+  if (::write(fd(), &out, sizeof out) >= 0) {
+    written_at_ = steady_now();
+    return true;
+  }
+  if (errno == ENOBUFS || errno == EAGAIN || errno == ENETDOWN || errno == ENXIO || errno == ENODEV)
+    return false;
+  throw std::system_error(errno, std::generic_category(), interface_.name);
 }
 
 }  // namespace kestrel::socketcan

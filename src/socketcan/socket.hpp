@@ -1,4 +1,4 @@
-// A raw CAN socket that never blocks.
+// A raw CAN socket that never blocks, and outlasts whatever happens to its interface.
 #pragma once
 
 #include <optional>
@@ -20,25 +20,40 @@ Nanos wall_offset();
 // of a node's concern, like a lost arbitration. Linux does not say which frame a `send_failed` is of.
 std::optional<can::Event> event_of(const can_frame& frame, bool own);
 
+// Whether no echo is to be awaited after that.
+bool frees_adapter(const can::Event& event);
+
 class Socket {
  public:
-  // Throws vehicle::InputError with the cause.
-  explicit Socket(const Interface& interface);
+  // Throws vehicle::InputError with the cause. After `patience` without its echo, a frame counts as dropped
+  // even if the adapter may still have it.
+  explicit Socket(const Interface& interface, Nanos patience = kNever);
 
   // For poll().
   [[nodiscard]] int fd() const { return socket_.get(); }
   // Nothing if none is waiting. A frame of this very socket's is `sent`, and any other `received`. `at` is
   // when the kernel got it. An `overrun` says that frames were lost, and with no bus `working` that the
-  // interface has been set down. Throws std::system_error if it is gone for good.
+  // interface has been set down or removed. After that one, a bus-off or a `flushed`, the kernel has dropped
+  // what it had to send.
   std::optional<can::Event> read();
   // False if the interface cannot take it now. poll() does not say when it can, so try again later.
   [[nodiscard]] bool write(const can::Frame& frame);
 
  private:
-  std::string name_;
+  [[nodiscard]] int bind() const;
+  std::optional<can::Event> receive();
+  void follow(const can::Event& event);
+  bool is_ready();
+  [[nodiscard]] bool has_dropped_frame() const;
+
+  Interface interface_;
+  Nanos patience_;
   os::Fd socket_;
   std::uint32_t dropped_ = 0;
   std::optional<can::Event> after_overrun_;
+  Nanos next_look_ = kNever;   // at an interface that is down, gone or bus-off
+  Nanos written_at_ = kNever;  // unless that frame has been echoed
+  Nanos heard_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::socketcan

@@ -30,7 +30,7 @@ struct CheckContext {
   template <class Describe>
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
     Finding& finding = verdict[promise];
-    if (finding.waived) return;
+    if (finding.waived || lacks_lines_for(check, at)) return;
     if (at <= two_channels_until && rests_on_one_channel(promise, check)) {
       finding.of_other_rules = true;
       return;
@@ -88,6 +88,7 @@ struct CheckContext {
  private:
   static constexpr std::size_t kShown = 5;
   static bool rests_on_one_channel(Promise promise, std::string_view check);
+  [[nodiscard]] bool lacks_lines_for(std::string_view check, Nanos at) const;
   static bool is_shown(const Finding& finding, const char* check, Nanos at);
   static void keep(Finding& finding, const char* check, Nanos at, Description description);
 

@@ -46,6 +46,7 @@ void FaultsInForce::add(const Fault& fault) {
       crashed_ &= ~(fault.node == kNoNode ? all_ : node_of(fault));
       break;
     case FaultKind::leave:
+    case FaultKind::switch_off:
       leaving_ |= node_of(fault);
       break;
     case FaultKind::wrong_plan:

@@ -121,7 +121,7 @@ void Gateways::on_fault(const record::Fault& fault) {
       post.died_at = fault.at;
     }
     if (fault.node != post.node) continue;
-    post.leaving |= fault.kind == leave;
+    post.leaving |= fault.kind == leave || fault.kind == switch_off;
     if (fault.kind == restart) post.died_at = kLongAgo;  // all of the boot is one instant
     if (fault.kind != pause && fault.kind != babble) continue;
     post.stalled_until = std::max(post.stalled_until, fault.until == kNever ? fault.at : fault.until);

@@ -14,6 +14,8 @@ void Leavers::on_fault(const record::Fault& fault) {
     asked_at_[fault.node] = fault.at;
     reported_ &= ~only(fault.node);
   }
+  if (fault.kind == FaultKind::switch_off) switched_off_ |= only(fault.node);
+  if (fault.kind == FaultKind::restart) switched_off_ &= ~only(fault.node);
   if (fault.kind == FaultKind::left) left_ |= only(fault.node);
   if (fault.kind == FaultKind::restart) left_ &= ~only(fault.node);
   if (fault.kind != FaultKind::crash || !contains(left_, fault.node) || !submits_->any_open(fault.node))

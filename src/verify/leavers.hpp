@@ -16,9 +16,9 @@ class Leavers {
   void on_excluded(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);
 
-  [[nodiscard]] NodeSet leaving() const { return context_->situation.health().leaving; }
+  [[nodiscard]] NodeSet leaving() const { return context_->situation.health().leaving & ~switched_off_; }
 
-  KESTREL_SAVED_EXCEPT((context_, submits_), asked_at_, free_since_, reported_, left_);
+  KESTREL_SAVED_EXCEPT((context_, submits_), asked_at_, free_since_, reported_, left_, switched_off_);
 
  private:
   void judge_stay(NodeId node, const record::Delivery& delivery);
@@ -29,6 +29,7 @@ class Leavers {
   std::array<Nanos, kMaxNodes> free_since_{};  // to go
   NodeSet reported_ = 0;                       // `excluded`, since they were asked
   NodeSet left_ = 0;                           // so switching them off excuses nothing
+  NodeSet switched_off_ = 0;                   // by a signal, which gives them no time to leave
 };
 
 }  // namespace kestrel::verify

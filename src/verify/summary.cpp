@@ -238,6 +238,14 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
     gaps.push_back(fmt::format("the rest of the scenario, since the run was stopped early, at {:.3f} s",
                                seconds(verdict.end.submits_end)));
   }
+  for (const record::Fault& stretch : verdict.unrecorded) {
+    const std::string what = stretch.until <= Nanos{0}
+                                 ? "what came before time 0"
+                                 : fmt::format("all but the order and the disks from {:.3f} to {:.3f} s",
+                                               seconds(stretch.at), std::min(seconds(stretch.until), end));
+    gaps.push_back(fmt::format("{}, since the history of {} may be missing there", what,
+                               stretch.node == kNoNode ? "a node" : vehicle.nodes[stretch.node].name));
+  }
   if (verdict.quorum_lost_at) {
     gaps.push_back(fmt::format(
         "deadlines, removals and rejoins from {:.3f} s, when the quorum was lost and never came back",

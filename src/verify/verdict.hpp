@@ -127,6 +127,7 @@ struct Verdict {
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
+  std::vector<record::Fault> unrecorded;
   Refills refills;
   bool had_disks = false;
   std::uint64_t uncompared = 0;      // entries on them: see BlockDigests
@@ -156,7 +157,8 @@ struct Verdict {
   KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, chains,
                        max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
-                       refills, had_disks, uncompared, plans_refused, load, finished, end, program_failures);
+                       unrecorded, refills, had_disks, uncompared, plans_refused, load, finished, end,
+                       program_failures);
 };
 
 }  // namespace kestrel::verify

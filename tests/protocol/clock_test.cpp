@@ -58,10 +58,10 @@ class Clocks : public testing::TestWithParam<int> {
     now += time;
     for (Keeper& node : nodes) node.context.now = node.local(now);
     for (Keeper& node : nodes) {
-      const VehicleTime own = node.clock.read(node.context.now);
+      const VehicleTime own = node.clock.read(node.context.now, true);
       ASSERT_GE(own.now, std::exchange(node.shown, own.now));
       for (const Keeper& other : nodes) {
-        const VehicleTime theirs = other.clock.read(other.context.now);
+        const VehicleTime theirs = other.clock.read(other.context.now, true);
         if (own.error == kNever || theirs.error == kNever) continue;
         ASSERT_LE((own.now - theirs.now).count(), own.error.count());
       }
@@ -96,7 +96,7 @@ class Clocks : public testing::TestWithParam<int> {
     node.follows = true;
     node.clock.begin(1, false);
   }
-  Nanos error(NodeId node) { return nodes[node].clock.read(nodes[node].context.now).error; }
+  Nanos error(NodeId node) { return nodes[node].clock.read(nodes[node].context.now, true).error; }
 
   vehicle::Random random{static_cast<std::uint64_t>(GetParam())};
   std::deque<Keeper> nodes;

@@ -236,3 +236,17 @@ def test_the_checker_sees_a_cut_off_gateway_answer_a_newer_command(fly, checks_f
     *_, old, new = frames(history, "201")
     history.append(old | {"t": new["t"] + 200})
     assert checks_failed_by(history) == {"command-stale"}
+
+
+@pytest.mark.known_failure("K8: only a view makes the standby take over")
+def test_the_standby_serves_a_segment_that_the_active_gateway_has_lost(fly):
+    history = fly(SPEED + "period_ms = 10", fault("link_down", "gw-a", 100, segment="wheels"), duration_s=1)
+    with known_breach():
+        assert delivered(history, "speed")[-1]["t"] > 900_000
+
+
+@pytest.mark.known_failure("K8: the standby cannot know which commands were written")
+def test_no_command_is_lost_at_a_takeover(fly):
+    history = fly(TORQUE + "period_ms = 2", fault("crash", "gw-a", 100), duration_s=0.2)
+    with known_breach():
+        assert set_points(history) == list(range(100))

@@ -5,7 +5,7 @@ import struct
 
 import can
 import pytest
-from pair import changed, data, delivered
+from pair import PAIR, changed, data, delivered, scenario
 from running import Running, eventually
 
 
@@ -38,3 +38,20 @@ def test_a_client_stands_in_for_a_device(binary, history_of, tmp_path, external)
     assert (speeds if external == "true" else speeds[-3:]) == [reading.hex() for reading in readings]
     assert heard.data.hex() in data(delivered(history, "fc-a.torque"))
     assert sum(line.get("frame", "").startswith("333#") for line in history) == 3
+
+
+def test_a_stand_in_that_is_cut_off_does_not_silence_its_neighbours(binary, history_of, tmp_path):
+    folder = tmp_path / "run"
+    cut = scenario(tmp_path, 'kind = "link_down", node = "wheel"', duration_s=3600)
+    arguments = "run", PAIR, cut, "--realtime", "--in-process", "--socketcand", 0, "--out", folder
+    with Running(binary, arguments, folder, tmp_path / "log") as run:
+        port = eventually(lambda: re.search(r"listening on 127.0.0.1:(\d+)\n", run.output()), "a port")[1]
+        run.wait_for_view(5)
+        with can.Bus(interface="socketcand", host="127.0.0.1", port=int(port), channel="wheels") as bus:
+            for can_id, payload in *[(0x181, bytes(8))] * 600, (0x18FF0001, b"client"):
+                bus.send(can.Message(arbitration_id=can_id, is_extended_id=can_id > 0x7FF, data=payload))
+            eventually(
+                lambda: payload.hex() in data(delivered(history_of(folder), "tracker.angle")), "the angle"
+            )
+        run.interrupt()
+        assert "their devices could not send" in run.output()

@@ -1,0 +1,39 @@
+#include "flatsat/status.hpp"
+
+#include "flatsat/folder.hpp"
+#include "socketcan/socket.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::flatsat {
+
+Status status_of(const std::filesystem::path& folder, const vehicle::Vehicle& vehicle) {
+  constexpr Nanos kStale = 10 * NodeState::kPublishEvery;
+  Status status{.view = vehicle.all_nodes()};
+  NodeSet here = 0;
+  NodeSet running = 0;
+  NodeSet members = 0;
+  for_each_node(vehicle.all_nodes(), [&](NodeId node) {
+    const NodeFolder own(folder, vehicle.nodes[node].name);
+    const NodeState state = own.state();
+    if (state.life == 0 || state.boot != this_boot()) return;
+    here |= only(node);
+    if (!own.process()) return;
+    running |= only(node);
+    if (!contains(state.view, node) || socketcan::steady_now() > state.published_at + kStale) return;
+    members |= only(node);
+    status.view &= state.view;
+    status.shortfall = {std::max(status.shortfall.short_of_copies, state.shortfall.short_of_copies),
+                        std::max(status.shortfall.to_refill, state.shortfall.to_refill)};
+  });
+  if (running == 0) throw vehicle::InputError(folder.string() + ": no node is running in that folder");
+  // The others may not yet know that one has gone.
+  status.view &= members == 0 ? 0 : members | ~here;
+  NodeSet computers = 0;
+  for_each_node(vehicle.computers(),
+                [&](NodeId node) { computers |= vehicle.nodes[node].retired ? 0 : only(node); });
+  if ((computers & members) == 0 || (computers & ~status.view) != 0)
+    status.shortfall = at_least_one(status.shortfall);
+  return status;
+}
+
+}  // namespace kestrel::flatsat

@@ -1,0 +1,211 @@
+"""A flatsat carries on through the troubles of a bench, and `check` and `status` tell the truth of it."""
+
+import json
+import platform
+import re
+import shutil
+
+import pytest
+from guests import Guest
+
+pytestmark = pytest.mark.skipif(
+    platform.machine() != "x86_64", reason="the guest runs this machine's programs"
+)
+
+VEHICLE = """
+bound = {crashes = 1}
+hardware = {adapter = "stock", reaction_us = 1000, jitter_us = 100}
+classes = {control = 30, bulk = 600}
+segment = [{name = "wheels", gateways = ["fc-a", "gw"]}]
+node = [
+  {name = "fc-a", role = "computer"},
+  {name = "fc-b", role = "computer"},
+  {name = "fc-c", role = "computer"},
+  {name = "gw"},
+  {name = "wheel", segment = "wheels", external = true},
+]
+[[stream]]
+name = "speed"
+sender = "wheel"
+class = "control"
+bytes = 8
+period_ms = 20
+min_gap_ms = 10
+can_id = 0x181
+[[stream]]
+name = "torque"
+sender = "fc-b"
+class = "control"
+bytes = 8
+period_ms = 20
+can_id = 0x201
+to = "wheel"
+"""
+ONE_GATEWAY = VEHICLE.replace('["fc-a", "gw"]', '["gw"]')
+PRELUDE = """
+for i in 0 1; do ip2 link add vcan$i up type vcan; done
+computers="fc-a fc-b fc-c"; all="$computers gw"; dir=run
+start() {
+  for node; do
+    segment=$(grep -q "gateways.*$node" /in/vehicle.toml && echo "--segment wheels=vcan1")
+    kestrel node --can vcan0 $segment /in/vehicle.toml $node --dir $dir 2>>$node.log & echo $! >/tmp/$node
+  done
+}
+stop() { signal=$1; shift; pids=$(cd /tmp; cat "$@"); kill -$signal $pids; wait $pids; true; }
+wheel() { cangen vcan1 -I 181 -L 8 -D i -g 20 & }
+listen() { candump -L vcan1 >$1.frames & listener=$!; sleep 0.5; kill $listener; }
+reboot() {
+  id=$(mktemp); cat /proc/sys/kernel/random/uuid >$id; mount --bind $id /proc/sys/kernel/random/boot_id
+}
+# As Linux has it: the interface drops frames without a word until some time after it tells of its restart.
+bus_off() {
+  cansend $1 20000040#0000000000000000; cansend $1 20000100#0000000000000000
+  tc2 qdisc add dev $1 root blackhole || exit 1; sleep 0.05; tc2 qdisc del dev $1 root
+}
+"""
+
+
+@pytest.fixture
+def bench(binary, tmp_path):
+    def run(script, vehicle=VEHICLE, program=None):
+        guest = Guest(tmp_path)
+        guest.add_program(binary, "/usr/local/bin/kestrel")
+        guest.add_program(shutil.which("tc", path="/usr/sbin:/sbin"), "/usr/local/bin/tc2")
+        for name in "cangen", "candump", "cansend":
+            guest.add_program(shutil.which(name))
+        if program:
+            guest.add_python(binary.parent / "python")
+            (guest.root / "in/program.py").write_text(program)
+        (guest.root / "in/vehicle.toml").write_text(vehicle)
+        (tmp_path / "script").write_text(f"export PYTHONPATH={binary.parent}/python\n{PRELUDE}{script}")
+        return guest.run(tmp_path / "script")
+
+    return run
+
+
+@pytest.fixture
+def assert_crosses(kestrel):
+    """In the half second that was listened to."""
+
+    def check(out, name, folder="run"):
+        heard, log = (out / f"{name}.frames").read_text().lower(), kestrel("log", out / folder).stdout
+        readings = re.findall(r"181#(\w+)", heard)
+        assert len(readings) > 20 and [one for one in readings if one not in log] == [], name
+        assert heard.count("201#") > 20, name
+
+    return check
+
+
+def test_a_gateway_carries_on_after_bus_offs_and_an_unplugged_adapter(bench, assert_crosses):
+    script = """start $all; wheel; sleep 1
+        bus_off vcan1; sleep 0.2; listen segment
+        bus_off vcan0; sleep 1.5; listen main
+        ip2 link del vcan1; sleep 0.2; ip2 link add vcan1 up type vcan; wheel; sleep 0.2; listen unplugged
+        sleep 0.1; stop KILL $all"""
+    out = bench(script, ONE_GATEWAY)
+    for name in "segment", "main", "unplugged":
+        assert_crosses(out, name)
+
+
+def test_a_node_carries_on_with_a_full_disk(bench, kestrel):
+    script = """mkdir /tmp/small; mount -t tmpfs -o size=4m small /tmp/small
+        start fc-a fc-b gw; dir=/tmp/small/run; start fc-c; sleep 1
+        dd if=/dev/zero of=/tmp/small/filler bs=4k; sleep 1.5; rm /tmp/small/filler; sleep 1
+        tail -n 1 gw.log >view; stop TERM $all; cp -r /tmp/small/run ."""
+    out = bench(script)
+    assert "No space" in (out / "script.log").read_text() and "fc-c" in (out / "view").read_text()
+    assert "may be missing" not in kestrel("check", out / "run").stdout
+
+
+def test_a_gateway_carries_on_whatever_the_clocks_do(bench, assert_crosses):
+    script = """start $all; wheel; sleep 1.5
+        stop KILL $computers; rm run/nodes/fc-*/life-*; start $computers; sleep 1; listen deleted; sleep 0.1
+        stop KILL gw; reboot; date -s @$(($(date +%s) + 60)); start gw; sleep 0.7; listen ahead; sleep 0.1
+        stop KILL $computers; dir=new; start $computers; sleep 1.5; listen lost
+        sleep 0.1; stop KILL $all"""
+    out = bench(script, ONE_GATEWAY)
+    for name, folder in ("deleted", "run"), ("ahead", "run"), ("lost", "new"):
+        assert_crosses(out, name, folder)
+
+
+def test_nodes_that_are_stopped_in_turn_lose_few_readings_and_break_nothing(bench, kestrel, history_of):
+    script = """wheel; start $all; sleep 1; stop TERM fc-a; sleep 0.4
+        kill $(cat /tmp/fc-c); sleep 0.66; kill $(cat /tmp/fc-b); stop TERM gw; sleep 1"""
+    out = bench(script)
+    kestrel("check", out / "run")
+    lines = [line for line in history_of(out / "run") if line["ev"] == "deliver" and line["node"] == "gw"]
+    counts = [bytes.fromhex(line["data"])[0] for line in lines if line["stream"] == "speed"]
+    assert any("via" in line for line in lines)
+    assert all(1 <= later - earlier <= 11 for earlier, later in zip(counts, counts[1:]))
+
+
+def test_missing_histories_are_named_and_blame_nobody(bench, kestrel, history_of):
+    script = """start $all; wheel; sleep 1; mkdir written; cp run/nodes/fc-b/life-1.* written
+        sleep 0.5; stop KILL fc-b; sleep 0.3; reboot; start fc-b; sleep 1; stop KILL $all
+        cp -r run deleted; rm deleted/nodes/*/life-1.*
+        for dir in run deleted; do start $all; sleep 1; stop TERM $all; done"""
+    out = bench(script)
+    assert max(line.get("life", 0) for line in history_of(out / "deleted")) == 3
+    for case in "cut", "short", "empty":
+        shutil.copytree(out / "run", out / case)
+    shutil.copytree(out / "written", out / "cut/nodes/fc-b", dirs_exist_ok=True)
+    shutil.copy(out / "written/life-1.jsonl", out / "short/nodes/fc-b")
+    for file in (out / "empty").rglob("life-1.*"):
+        file.write_bytes(b"")
+    for case in "deleted", "cut", "short", "empty":
+        assert "the history of fc-b may be missing" in kestrel("check", out / case).stdout, case
+
+    # What is left is still judged.
+    history = out / "cut/nodes/fc-b/life-3.jsonl"
+    lines = history.read_text().splitlines(keepends=True)
+    lines.remove([line for line in lines if '"submit"' in line][5])
+    history.write_text("".join(lines))
+    kestrel("check", out / "cut", status=1)
+
+
+def test_status_shows_when_the_next_disk_may_be_replaced(bench, kestrel):
+    script = """start $all; wheel; sleep 1.5
+        for disk in 0:fc-a 1:fc-b 2:fc-c; do
+          node=${disk#*:}; stop KILL $node; kestrel status run --json >>statuses
+          rm -r run/disks/node-0${disk%:*}; start $node
+          for try in $(seq 100); do
+            kestrel status run --json | grep '"to_refill":0' >>statuses && break; sleep 0.03
+          done
+        done
+        stop TERM $all; kestrel status run 2>stopped; true"""
+    out = bench(script)
+    statuses = map(json.loads, (out / "statuses").read_text().splitlines())
+    assert [one["log"]["to_refill"] == 0 for one in statuses] == [False, True] * 3
+    assert "no node is running" in (out / "stopped").read_text()
+    summary = json.loads(kestrel("check", out / "run", "--json").stdout)
+    assert summary["promises"]["durability"]["verdict"] == "held"
+
+
+def test_a_wrapped_program_ends_with_its_command_and_fails_if_it_ends_early(bench, kestrel):
+    program = """import os, kestrel
+class Idle(kestrel.Application):
+    def on_start(self):
+        if "EARLY" in os.environ: os._exit(0)
+kestrel.run(Idle())"""
+    wrapped = '{name = "gw", program = ["sh", "-c", "python3 /in/program.py; true"]}'
+    script = """start $computers
+        for how in TERM KILL; do start gw; sleep 1.5; stop $how gw; sleep 0.1; pidof python3 >>left; done
+        kill -9 $(cat left); export EARLY=1; start gw; wait $!; echo $? >early; stop TERM $computers"""
+    out = bench(script, VEHICLE.replace('{name = "gw"}', wrapped), program)
+    assert (out / "gw.log").read_text().count("the members are") >= 2
+    assert ((out / "left").read_text().split(), (out / "early").read_text()) == ([], "1\n")
+    (failure,) = json.loads(kestrel("check", out / "run", "--json", status=1).stdout)["program_failures"]
+    assert failure["life"] == 3
+
+
+def test_a_simulated_vehicles_commands_expire_while_its_interface_is_down(bench, history_of):
+    script = """candump -D -L vcan1 >all.frames & listener=$!
+        kestrel run /in/vehicle.toml --realtime --in-process --duration 2 --segment wheels=vcan1 --out run &
+        run=$!; until [ -s all.frames ]; do sleep 0.1; done
+        ip2 link set vcan1 down; sleep 1; ip2 link set vcan1 up; wait $run; kill $listener"""
+    out = bench(script)
+    given = {line["data"]: line["t"] / 1e6 for line in history_of(out / "run") if line["ev"] == "deliver"}
+    heard = re.findall(r"\((.*)\) vcan1 201#(\w+)", (out / "all.frames").read_text().lower())
+    delays = [float(at) - given[data] for at, data in heard]
+    assert len(delays) > 40 and max(delays) - min(delays) < 0.11
+    assert "could not be written" in (out / "script.log").read_text()
