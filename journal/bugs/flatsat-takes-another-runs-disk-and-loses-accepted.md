@@ -14,6 +14,9 @@ Waiting for a majority of written disks would put off the refill of a blank one 
 
 **Cost.** One frame from each computer at each computer's start, twice if its disk is used. No proof counts those. A computer that starts alone starts its program 0.3 s later.
 
-**Left.** Firmware has no such roll. Two wrong disks of three, or a wrong and an empty one with the third away, outvote the right one, which is refused and left unchanged.
+**Since blank disks skip eras** (blank-disks-forget-the-era), the bug lost all 119 messages or none. In six tries it lost all in just those four where the other run's era began at the higher position.
+By reading, that disk had closed the hole below its own era, which it lists as held, so it was never refilled there. That takes a foreign disk: the control lost nothing in any try.
+
+**Left.** Two runs of 0.6.0 whose first 64 entries are the same get one name, as two with one stream of built-in traffic did. No later stretch is sure to be on all of one run's disks, so a name from it could refuse the right one. Firmware has no such roll. Two wrong disks of three, or a wrong and an empty one with the third away, outvote the right one, which is refused and left unchanged.
 
 **Test.** `test_another_runs_disk_is_refused_named_and_left_unchanged`.

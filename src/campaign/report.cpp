@@ -8,6 +8,7 @@
 
 #include "campaign/junit_report.hpp"
 #include "campaign/program_trial.hpp"
+#include "os/held_folder.hpp"
 #include "provenance/provenance.hpp"
 #include "record/run_json.hpp"
 #include "vehicle/shell.hpp"
@@ -78,6 +79,7 @@ Json count_by_source(const Suite& suite, const Tally& tally) {
 
 Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& folder,
                        const ReportOptions& options) {
+  const os::HeldFolder held(folder);  // shrinking may take long
   std::vector<Failure> failures = tally.failures;
   std::ranges::stable_sort(failures, {},
                            [&](const Failure& failure) { return options.rank_of(suite, failure); });
@@ -99,6 +101,7 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
   if (!chosen.empty() && !options.as_drawn) fmt::print(stderr, "shrinking {} failures\n", chosen.size());
   const std::vector<Example> examples =
       options.workforce.make_examples(suite, chosen, options.as_drawn, folder);
+  held.require_in_place();
   for (std::size_t index = 0; const Failure& failure : chosen)
     groups[failure.group()]["examples"].push_back(save_example(suite, failure, examples[index++], folder));
   return groups;

@@ -1,5 +1,6 @@
-// A segment's label ties it to its log. Its first line is a copy of the disk's mark from when the segment was
-// begun. After that it lists the segment's blocks, so that it cannot vouch for another file of that name.
+// A segment's label ties it to its log. Its first line is a copy of the disk's mark from the last part in
+// which the segment could grow. After that it lists the segment's blocks, so that it cannot vouch for another
+// file of that name.
 //
 // The list may lag behind the segment or run ahead of it, and either may be damaged. Only an intact block at
 // a place for which the list has another *belies* the label.

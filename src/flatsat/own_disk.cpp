@@ -8,7 +8,7 @@
 #include <random>
 
 #include "disk/disk_log.hpp"
-#include "protocol/core/codec/hash.hpp"
+#include "protocol/core/context.hpp"
 #include "store/disk_marks.hpp"
 #include "vehicle/input_error.hpp"
 

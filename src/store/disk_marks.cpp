@@ -52,6 +52,12 @@ DiskMark read_mark_file(const fs::path& path) {
   }
 }
 
+void replace_first_line(const fs::path& path, const std::string& line) {
+  std::ifstream file(path, std::ios::binary);
+  file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  vehicle::write_text(path, line + std::string(std::istreambuf_iterator(file), {}));
+}
+
 bool is_used_segment(const fs::path& file) {
   std::error_code unreadable;
   return file.extension() == ".klog" && file_size(file, unreadable) > 0 && !unreadable;
@@ -89,11 +95,12 @@ DiskMark read_mark(const fs::path& disk) {
     // What the samples miss is found by whoever reads it.
     constexpr std::size_t kReadWhole = 16;
     if (disk::belies_label(segment, left-- <= kReadWhole)) return {.lineage = kMixed, .intruder = segment};
-    const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
+    const DiskMark labelled = read_mark_file(disk::label_of(segment));
+    const record::Lineage& label = labelled.lineage;
     doubted |= label.empty() && exists(segment);  // its computer may just have dropped it
     if (begins_with(mark.lineage, label)) continue;
     if (!begins_with(label, mark.lineage)) return {kMixed};
-    mark = {label};
+    mark = labelled;
   }
   mark.doubted = doubted;
   return mark;
@@ -205,12 +212,14 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
         fs::remove(disk::label_of(unlabelled.emplace_back(segment)));
     }
     // The log's first sync covers the mark's name too.
-    vehicle::write_text(disk / kMarkFile,
-                        nlohmann::json{{"mark", mark}, {"xxh3", checksum_of(mark)}}.dump() + '\n');
+    const std::string line = nlohmann::json{{"mark", mark}, {"xxh3", checksum_of(mark)}}.dump() + '\n';
+    vehicle::write_text(disk / kMarkFile, line);
     std::ranges::for_each(unlabelled, disk::make_label);
     for (const fs::path& segment : segments) {
       if (!disk::Label(segment).lists_blocks()) disk::complete_label(segment);
     }
+    // This part will add to it, and so will that of any copy which is resumed separately.
+    if (!segments.empty()) replace_first_line(disk::label_of(segments.back()), line);
   } catch (const std::runtime_error&) {
     return;
   }

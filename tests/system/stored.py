@@ -54,7 +54,7 @@ def unlist_block(file, offset):
 
 
 def forge_entry(file):
-    """Flips a bit of an early message, as if its computer had written it so. Gives that message's position."""
+    """Flips a bit of an early message, as if its computer had written it so. Gives its position."""
     segment, offset = bytearray(file.read_bytes()), 0
     while True:
         size, kind, position, tag = struct.unpack_from("<4xI10xH12xQH", segment, offset)

@@ -6,13 +6,15 @@ from pathlib import Path
 
 import pytest
 from guests import Guest
+from known import known_breach
 from runs import json_lines
 from stored import files_in
 
 INPUTS = Path(__file__).parent / "two_runs"
+ON_X86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
+@ON_X86
 def test_another_runs_disk_is_refused_named_and_left_unchanged(binary, kestrel, tmp_path):
     guest = Guest(tmp_path)
     guest.add_program(binary, "/usr/local/bin/kestrel")
@@ -41,3 +43,34 @@ def test_another_runs_disk_is_refused_named_and_left_unchanged(binary, kestrel, 
     shutil.copytree(out / "before/disks", out / "all/disks", dirs_exist_ok=True)
     gathered = kestrel("log", out / "all")
     assert gathered.stdout == log and "node-00: this disk is of another run" in gathered.stderr
+
+
+def said_of_unnamed_disk(binary, kestrel, folder, *options):
+    """Simulated runs make the disks, since their positions begin at 0, as a flatsat's did in 0.6.0."""
+    guest = Guest(folder)
+    guest.add_program(binary, "/usr/local/bin/kestrel")
+    guest.add(INPUTS / "vehicle.toml", "/in/vehicle.toml")
+    for name, more in ("ours", ()), ("other", options):
+        kestrel(
+            "run", INPUTS / "vehicle.toml", "--in-process", "--duration", 2, *more, "--out", folder / name
+        )
+        for segment in (folder / name).glob("disks/*/*.klog"):
+            guest.add(segment, f"/in/{name}/{segment.parent.name}/{segment.name}")
+    out = guest.run(INPUTS / "unnamed.sh")
+    assert "the members are fc-a, fc-b, fc-c" in (out / "ours.log").read_text()
+    return (out / "other.log").read_text()
+
+
+@ON_X86
+def test_disks_without_names_are_told_by_their_first_entries(binary, kestrel, tmp_path):
+    crash = '{kind="crash", node="fc-c", at_ms=100, restart_after_ms=300}'
+    assert "another run" in said_of_unnamed_disk(binary, kestrel, tmp_path, "--inject", crash)
+
+
+@ON_X86
+@pytest.mark.known_failure("two runs of 0.6.0 that begin with the same 64 entries get one name")
+def test_disks_without_names_are_told_by_their_later_entries(binary, kestrel, tmp_path):
+    crash = '{kind="crash", node="fc-c", at_ms=1000, restart_after_ms=300}'
+    said = said_of_unnamed_disk(binary, kestrel, tmp_path, "--inject", crash)
+    with known_breach():
+        assert "another run" in said

@@ -289,3 +289,11 @@ def test_a_change_of_its_values_that_is_undone_gets_its_heading_again(kestrel, t
         kestrel(*words, "--resume", env=environment)
     headings = re.findall("time_s.*", (tmp_path / "run/logs/plant.csv").read_text())
     assert ["drain" in heading for heading in headings] == [False, True, False]
+
+
+@pytest.mark.parametrize("rotation", ["os.truncate(log, 0)", "os.rename(log, log + '.1')"])
+def test_a_rotated_log_begins_again_with_its_heading(tank, tmp_path, rotation):
+    rotate = f"    if self.host.now_ns == 50 * kestrel.MS: {rotation}\n"
+    tank(OPEN, FILL + rotate, before=f"log = {str(tmp_path / 'run/logs/plant.csv')!r}")
+    times = [row["time_s"] for row in plant_log(tmp_path / "run")]
+    assert 0.045 < times[0] < 0.055 and times[-1] >= 0.099

@@ -72,3 +72,20 @@ def test_a_running_computer_serves_nothing_of_a_segment_copied_over_its_own(kest
     logged = {line["pos"]: line.get("data") for line in json_lines(kestrel("log", folder).stdout)}
     delivered = json_lines(kestrel("history", folder, "--node", "imu", "--event", "deliver").stdout)
     assert all(logged[line["pos"]] == line["data"] for line in delivered[:500])
+
+
+@pytest.mark.parametrize("resumed_too", [False, True])
+def test_a_segment_that_a_copy_went_on_with_is_refused_with_its_label_too(
+    kestrel, six, tmp_path, resumed_too
+):
+    run, copy = tmp_path / "run", tmp_path / "copy"
+    kestrel("run", six, *QUICK, "--out", run)
+    shutil.copytree(run, copy)
+    kestrel("run", six, *QUICK, *OTHERS["the same until a fault"], "--resume", "--out", copy)
+    if resumed_too:
+        kestrel("run", six, *QUICK, "--resume", "--out", run)
+    for file in copy.glob("disks/node-00/0*"):
+        shutil.copy(file, run / "disks/node-00")
+    before = files_in(run)
+    assert "disks/node-00" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
+    assert files_in(run) == before
