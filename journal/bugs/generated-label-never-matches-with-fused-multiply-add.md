@@ -10,6 +10,8 @@
 
 **The same kind.** A program that rounded towards zero was told that its header was stale, since the library read the vehicle's scales in the program's rounding mode. Reading a vehicle, planning, `encode`, `decode` and every C call now round to nearest. The last bits of an unlabelled double still follow the mode in generated C, which may use no library and so cannot set it.
 
+**What failed.** A tester of the fix (a model) found that the first fix wrote hexadecimal floats, which C++14 lacks (generated-header-no-longer-compiles-as-cpp14). They are now whole decimal expansions, and the headers of test_c_header.py are compiled as C++11 too.
+
 **Cost.** Unpacking a scaled signal takes one comparison for each label.
 
 **Test.** `test_the_three_languages_give_the_same_numbers_bytes_and_labels`.

@@ -8,6 +8,8 @@
 
 **Fix.** Inputs that are forced from time 0 go with the plant's first request, and are in place in `on_start`, for every kind of plant.
 
+**What failed.** A tester of the fix (a model) found that the first fix left out a resumed part, whose plant starts afresh too (force-at-zero-misses-an-fmus-initialization-on-resume). It now counts from the scenario's start.
+
 **Cost.** None.
 
 **Test.** `test_a_force_reaches_a_parameter_and_from_time_0_its_initialization`.

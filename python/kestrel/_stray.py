@@ -1,6 +1,7 @@
 """Makes the exceptions that Python would only print fail the run, such as those of threads and `atexit`."""
 
 import functools
+import logging
 import sys
 import threading
 
@@ -8,8 +9,14 @@ from kestrel import _core
 
 
 def note(error: BaseException | None) -> None:
-    if not isinstance(error, SystemExit):
+    if not isinstance(error, SystemExit) or error.code not in (None, 0):
         _core.note_stray_failure(f"{type(error).__name__}: {error}".encode(errors="backslashreplace"))
+
+
+def of_task(record: logging.LogRecord) -> bool:
+    if record.levelno >= logging.ERROR and record.exc_info:
+        note(record.exc_info[1])
+    return True
 
 
 @functools.cache
@@ -25,3 +32,4 @@ def watch() -> None:
         note(caught.exc_value)
 
     threading.excepthook, sys.unraisablehook = of_thread, unraisable
+    logging.getLogger("asyncio").addFilter(of_task)

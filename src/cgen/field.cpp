@@ -109,7 +109,8 @@ std::string double_literal(SignalValue number) {
   if (std::isinf(nearest)) return nearest < 0 ? "(DBL_MAX * -2)" : "(DBL_MAX * 2)";
   if (nearest == std::trunc(nearest) && std::abs(nearest) < 0x1p63)
     return "(double)" + integer_literal(nearest);
-  return fmt::format("(double){:a}L", nearest);
+  const std::string digits = fmt::format("{:.767g}", nearest);  // C++14 has no hexadecimal floats
+  return fmt::format("(double){}{}L", digits, digits.find('.') == std::string::npos ? ".0" : "");
 }
 
 std::string as_written(const std::string& number) { return "kestrel_as_written(" + number + ')'; }

@@ -31,17 +31,27 @@ std::string sha256_of(const fs::path& file) {
   return bytes.eof() ? fmt::format("{:02x}", fmt::join(digest, "")) : "";
 }
 
+bool is_python(const fs::path& file) {
+  if (!is_file(file)) return false;
+  std::array<char, 256> first{};
+  std::ifstream(file).getline(first.data(), first.size());
+  const std::string_view line = first.data();
+  return file.extension() == ".py" || (line.starts_with("#!") && line.find("python") != std::string::npos);
+}
+
 // With the modules and packages in that folder which its imports name, since those are part of the program.
 void add_script(std::set<std::string>& files, const fs::path& script, const fs::path& folder) {
-  if (!files.insert(script).second || script.extension() != ".py" || !is_file(script)) return;
+  if (!files.insert(script).second || !is_python(script)) return;
   std::ifstream text(script);
   for (std::string line; std::getline(text, line);) {
     if (line.find("import") == std::string::npos) continue;
     std::ranges::replace_if(
         line, [](unsigned char letter) { return letter != '_' && std::ispunct(letter) != 0; }, ' ');
     std::istringstream words(line);
+    fs::path within = folder;  // or in a package that has no __init__.py
     for (std::string name; words >> name;) {
-      add_script(files, folder / (name + ".py"), folder);
+      for (const fs::path& place : {folder, within}) add_script(files, place / (name + ".py"), folder);
+      if (std::error_code unreadable; is_directory(within / name, unreadable)) within /= name;
       if (!is_file(folder / name / "__init__.py")) continue;
       for (const fs::path& file :
            fs::recursive_directory_iterator(folder / name, fs::directory_options::skip_permission_denied)) {
@@ -81,7 +91,8 @@ std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle) {
   std::set<std::string> files;
   for_each_program(vehicle, [&](std::vector<std::string> program) {
     program.front() = on_path(program.front());
-    for (const fs::path file : program) add_script(files, file, file.parent_path());
+    for (const fs::path file : program)
+      add_script(files, file, (is_file(file) && is_symlink(file) ? canonical(file) : file).parent_path());
   });
   std::vector<record::Input> programs;
   for (const std::string& file : files) {

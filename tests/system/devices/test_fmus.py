@@ -226,9 +226,11 @@ def test_a_force_reaches_a_parameter_and_from_time_0_its_initialization(fly, tmp
         ("{ valve", '{ start = "level", valve'),
         ('"full"]', '"first"]'),
     )
-    fly(2, *mapped, scenario=f'duration_s = 0.1\nforce = [{{value = "start", to = {to}, at_ms = {at_ms}}}]')
-    last = rows(tmp_path / "run")[-1]
-    assert (last["first"], last["level"]) == (1 if at_ms else to, to)
+    scenario = f'duration_s = 0.1\nforce = [{{value = "start", to = {to}, at_ms = {at_ms}}}]'
+    for command in ["run"], ["run", "--resume"]:
+        fly(2, *mapped, scenario=scenario, command=command)
+        last = rows(tmp_path / "run")[-1]
+        assert (last["first"], last["level"]) == (1 if at_ms else to, to)
 
 
 @pytest.mark.parametrize("version, line", [(2, "out: it has begun"), (3, "logging is on")])

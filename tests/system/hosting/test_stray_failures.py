@@ -7,6 +7,12 @@ from runs import summary_of
 
 FAIL = "import atexit, threading\ndef fail(*_): raise ValueError('too hot')\n"
 THREAD = "(thread := threading.Thread(target={})).start(); thread.join()"
+UNAWAITED = """
+import asyncio
+async def task(): fail()
+async def main(): asyncio.create_task(task()); await asyncio.sleep(0)
+asyncio.run(main())
+"""
 METER = """
     def on_deliver(self, message): self.node.check_state("reading", message.position, message.data)
     def on_view(self, view): self.node.replay(0, view.position)
@@ -32,6 +38,8 @@ def fly(kestrel, environment, tmp_path):
         (THREAD.format("fail"), "pass"),
         ("", "def on_view(self, view): " + THREAD.format("fail")),
         ("atexit.register(fail)", "pass"),
+        ("atexit.register(sys.exit, 'ValueError: too hot')", "pass"),
+        (UNAWAITED, "pass"),
         ("", "def on_start(self): type('Brief', (), {'__del__': fail})()"),
     ],
 )

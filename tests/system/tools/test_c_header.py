@@ -28,9 +28,10 @@ def run_c(kestrel, binary, tmp_path):
         (tmp_path / "main.c").write_text(
             f'{includes}#include "streams.h"\nint main(void) {{\n{statements}\n}}\n'
         )
-        subprocess.run(
-            ["c++", "-std=gnu++20", "-fsyntax-only", *STRICT, "-xc++", tmp_path / "streams.h"], check=True
-        )
+        for standard in "-std=c++11", "-std=gnu++20":
+            subprocess.run(
+                ["c++", standard, "-fsyntax-only", *STRICT, "-xc++", tmp_path / "streams.h"], check=True
+            )
         program = compile_c(binary, tmp_path / "main.c", tmp_path / "main", *CHECKED)
         return subprocess.check_output([program]).decode().split("\n")[:-1]
 

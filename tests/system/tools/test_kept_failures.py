@@ -89,3 +89,15 @@ def test_a_campaign_runs_again_what_was_killed_from_outside(
     options = "--seeds 1 --duration 0.1 --no-random-faults --no-shrink --out out".split()
     kestrel("campaign", vehicle, *options, cwd=tmp_path, env=environment, status=1)
     assert list(summary_of(tmp_path / "out")["failures"]) == [failure]
+
+
+def test_modules_are_found_beside_the_target_of_a_link_and_in_a_plain_folder(
+    kestrel, heater, environment, tmp_path
+):
+    vehicle = heater("pass", "from gnc import law")
+    (tmp_path / "source/gnc").mkdir(parents=True)
+    (tmp_path / "source/gnc/law.py").touch()
+    (tmp_path / "heater").symlink_to((tmp_path / "heater.py").rename(tmp_path / "source/main"))
+    vehicle.write_text(vehicle.read_text().replace("heater.py", "heater"))
+    kestrel("run", vehicle, "--duration", 0.01, "--out", tmp_path / "run", env=environment)
+    assert any(one["file"].endswith("gnc/law.py") for one in summary_of(tmp_path / "run")["inputs"])
