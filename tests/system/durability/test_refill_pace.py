@@ -310,6 +310,7 @@ def test_a_refill_presses_for_no_debt_that_it_does_not_owe(kestrel, tmp_path, se
 @pytest.mark.known_failure(
     "Durability counts on all of the spare capacity, so the swaps' own frames are at the cost of bulk",
     *HELD_UP,
+    "recovery/rejoin-time",
 )
 def test_disks_replaced_in_turn_at_the_limit_cost_no_deadline(fly, nine):
     summary = fly(nine, swaps(1000, 2212, 3425, 4637, 5850, away_ms=100))
