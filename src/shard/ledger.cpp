@@ -110,7 +110,9 @@ bool is_same(const Json& one, const Json& other) {
 
 Json without_paths(Json plan) {
   if (!plan.contains("program_sha256")) return plan;
-  std::vector<std::string> hashes(plan["program_sha256"].begin(), plan["program_sha256"].end());
+  std::vector<std::pair<std::string, std::string>> hashes;
+  for (const auto& [file, sha256] : plan["program_sha256"].items())
+    hashes.emplace_back(fs::path(file).filename(), sha256);
   std::ranges::sort(hashes);
   plan["program_sha256"] = hashes;
   plan.erase("vehicle_dir");
