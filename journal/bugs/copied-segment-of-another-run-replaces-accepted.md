@@ -15,6 +15,8 @@ Damage, a cut and a list that lags prove nothing, so they disown nothing. The li
 
 **A tester of the fix** (a model) found resumed-copys-segment-with-its-label-replaces-accepted. Two copies of a run each add to the segment that they share, whose label still named only their common parts. A resume now puts its own mark in the newest label.
 
+CI then showed that the list was written by name, and so into a disk that had just been moved in. It now goes only to the file that was read: `ReopenedDisk.ALabelThatIsMovedOrCopiedInBeforeTheSyncIsLeftAlone`.
+
 **Cost.** 12 bytes for each block, one unsynced write for each real sync, and up to 16 MiB read at each look at a disk. Another computer's segment of the same run is refused too, unless its label comes with it.
 
 **Left.** A label of 0.6.0 has no list. Where the record lacks a position, or the disk is on another machine, nothing can be compared.

@@ -1,6 +1,7 @@
 #include "disk/label.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -21,11 +22,12 @@ Label::Item Label::item_for(std::size_t offset, std::uint32_t print) {
 }
 
 Label::Label(const fs::path& segment) : file_(label_of(segment)) {
-  if (std::error_code unreadable; !is_regular_file(file_, unreadable)) return;
+  struct stat status {};
+  if (::stat(file_.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  inode_ = status.st_ino;
   std::ifstream file(file_, std::ios::binary);
-  std::string mark;
-  if (!std::getline(file, mark).good()) return;
-  list_at_ = mark.size() + 1;
+  if (!std::getline(file, mark_).good()) return;
+  list_at_ = mark_.size() + 1;
   bool damaged = false;
   for (Item item; file.read(reinterpret_cast<char*>(&item), sizeof item);) {
     const bool intact = item.check == item_for(item.offset, item.print).check &&
@@ -69,12 +71,20 @@ bool Label::cut(std::size_t offset) {
   return write(true);
 }
 
+// Another disk may have been moved or copied to its place.
+bool Label::is_still(int file) const {
+  struct stat status {};
+  std::string mark(mark_.size(), '\0');
+  return ::fstat(file, &status) == 0 && status.st_ino == inode_ &&
+         ::pread(file, mark.data(), mark.size(), 0) == std::ssize(mark) && mark == mark_;
+}
+
 bool Label::write(bool cuts) {
-  const os::Fd file(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
+  const os::Fd file(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
   const auto bytes = std::as_bytes(std::span(items_).subspan(written_));
   const auto at = static_cast<off_t>(list_at_ + written_ * sizeof(Item));
   const bool ok =
-      file && (!cuts || ::ftruncate(file.get(), at) == 0) &&
+      is_still(file.get()) && (!cuts || ::ftruncate(file.get(), at) == 0) &&
       (bytes.empty() || ::pwrite(file.get(), bytes.data(), bytes.size(), at) == std::ssize(bytes)) &&
       (!cuts || ::fsync(file.get()) == 0);
   if (ok) written_ = items_.size();

@@ -34,9 +34,12 @@ class Label {
     std::uint32_t check = 0;  // of those two
   };
   static Item item_for(std::size_t offset, std::uint32_t print);
+  [[nodiscard]] bool is_still(int file) const;
   bool write(bool cuts);
 
   std::filesystem::path file_;
+  std::uint64_t inode_ = 0;
+  std::string mark_;
   std::size_t list_at_ = 0;  // in the file, or 0 if that has no whole first line
   std::vector<Item> items_;  // rising
   std::size_t written_ = 0;  // so many of those are at their places in the file
