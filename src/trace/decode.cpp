@@ -56,7 +56,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
         stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})),
         tap_(dynamic_cast<const protocol::core::Tap&>(*stack_)),
-        lost_vouches_(tap_, vehicle) {}
+        lost_vouches_(tap_, vehicle),
+        has_length_codes_(fd_ || vehicle.hardware.is_stock()) {}
 
   // A timestamp is judged by the next one too.
   void on_frame(const Captured& seen) {
@@ -67,10 +68,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   void flush() {
     if (const auto last = std::exchange(waiting_, std::nullopt)) take(*last, std::nullopt);
     deliver_by(now_ + tap_.patience());
-    if (const auto held = std::exchange(belated_, std::nullopt)) {
+    if (const auto held = std::exchange(unwitnessed_, std::nullopt)) {
       next_ = held->first;
-      remark(fmt::format("positions from {} on are left out, since the members may have given up on them",
-                         *next_));
+      remark(fmt::format("positions from {} on are left out, since {}", *next_,
+                         held->overdue ? "the members may have given up on them"
+                                       : "no frame shows that a member still ran when they were due"));
     }
     flags_.flush();
     if (steps_ > kMostSteps) remark(fmt::format("the timestamps went back {} times in all", steps_));
@@ -110,12 +112,13 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   }
 
  private:
-  // What a majority has vouched for only after the members may have given up. Unless the group goes on, no
-  // node need have delivered it.
-  struct Belated {
+  // What the listener has delivered, but no node need have: the power may have gone while the members waited
+  // for an objection.
+  struct Unwitnessed {
     Position first;
     Nanos at;
     protocol::core::Length confirmed;
+    bool overdue;  // they may have given up before it was confirmed, so the log must go on too
     std::string lines;
   };
 
@@ -130,17 +133,19 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     now_ = at - *first_;
     line_ = seen.line;
     on_stamp(flaw);
-    has_length_codes_ |= fd_ || seen.frame.dlc > 8;
+    has_length_codes_ |= seen.frame.dlc > 8;
     if (stack_->next_timer() <= now_) stack_->on_timer(now_);
     const can::Frame head = seen.frame.view().head();
     const deploy::FrameLabel label = deployment_->label(head);
     founding_ = label.name == "founding";
     skipped_ |= founding_ && heard_messages_;
     founded_ |= founding_;
+    if (founding_) founded_at_ = now_;
     heard_messages_ |= label.stream.has_value();
     if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
     signs_.on_frame(time(), seen, label);
     lost_vouches_.on_frame(now_, seen, label);
+    witness(head);  // before the frame can cost the listener its log
     stack_->on_event(now_, {.at = now_,
                             .started = now_,
                             .frame = head,
@@ -151,8 +156,14 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (!next_ || lost_) return;
     if (now_ - tap_.patience() <= unconfirmed_since_) data_frames_read_ += data;
     watch_clock();
-    if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
+    witness(head);
     if (tap_.end() > *next_) unconfirmed_since_ = std::min(unconfirmed_since_, now_);
+  }
+
+  void witness(const can::Frame& frame) {
+    if (!unwitnessed_) return;
+    if (unwitnessed_->overdue ? unwitnessed_->confirmed != tap_.confirmed() : tap_.needs_a_log(frame))
+      print_unwitnessed();
   }
 
   void deliver_by(Nanos time) {
@@ -219,19 +230,22 @@ class Decoder final : protocol::Listener, protocol::Pulse {
           first));
     }
     if (next_ && restarted_ && !from_snapshot_) {
-      remark(fmt::format("the group has restarted, and positions jump from {} to {}; {}", *next_ - 1, first,
-                         old_era()));
+      remark(fmt::format("the group has restarted, and positions jump from {} to {}; {}",
+                         std::max<Position>(*next_, 1) - 1, first, old_era()));
     } else if (next_ && lost_) {
       remark(fmt::format("gap after line {}; position {} is followed by {}", delivered_line_, *next_ - 1,
                          first));
     }
-    if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
+    if (unwitnessed_ && unwitnessed_->confirmed != tap_.confirmed()) print_unwitnessed();
     const bool overdue = now_ - tap_.patience() > std::exchange(unconfirmed_since_, kNever);
-    if (overdue && !lost_) belated_ = Belated{first, now_, tap_.confirmed(), {}};
+    if (!unwitnessed_) unwitnessed_ = Unwitnessed{first, now_, tap_.confirmed(), overdue && !lost_, {}};
     if (!next_ || lost_) {
       signs_.on_start(from_snapshot_ ? tap_.view() : 0);
       bounded_.reset();
       if (from_snapshot_ && !pulsed_) flags_.doubt(now_, kUntimedSnapshot, line_);
+      // There is no earlier bound yet, by which to tell a step from a standstill.
+      if (!from_snapshot_ && !exported_ && now_ - founded_at_ > tap_.patience())
+        flags_.doubt(now_, "the capture's clock may have jumped while the group started", line_);
       watch_clock();
     }
     lost_ = restarted_ = founded_ = false;
@@ -245,7 +259,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       const bool unsettled = entry.late && lost_vouches_.may_have_delayed(first);
       if (unsettled) print();
       format_.append(text_, {.at = time(), .node = self_}, first++, told);
-      if (unsettled) flags_.doubt_these(text_, "the capture may have lost a vouch", line_);
+      if (unsettled) flags_.doubt_these(now_, text_, "the capture may have lost a vouch", line_);
     }
     format_.bodies.clear();
     print();
@@ -253,7 +267,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   void on_excluded() override {
     restarted_ = founding_ && (restarted_ || !lost_);
     if (!next_ || std::exchange(lost_, true)) return;
-    if (const auto dropped = std::exchange(belated_, std::nullopt)) next_ = dropped->first;
+    if (const auto dropped = std::exchange(unwitnessed_, std::nullopt)) next_ = dropped->first;
     format_.append(text_, record::Event{.at = time(), .node = self_, .kind = record::EventKind::excluded});
     print();
   }
@@ -269,14 +283,14 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   [[nodiscard]] Nanos vehicle_time(Nanos local) const override { return *first_ - kEpoch + local; }
   [[nodiscard]] Nanos time() const { return exported_ ? vehicle_time(now_) : *first_ + now_; }
   void print() {
-    if (belated_) {
-      belated_->lines += std::exchange(text_, {});
+    if (unwitnessed_) {
+      unwitnessed_->lines += std::exchange(text_, {});
     } else {
       flags_.print(now_, std::exchange(text_, {}));
     }
   }
-  void print_belated() {
-    if (const auto held = std::exchange(belated_, std::nullopt)) flags_.print(held->at, held->lines);
+  void print_unwitnessed() {
+    if (const auto held = std::exchange(unwitnessed_, std::nullopt)) flags_.print(held->at, held->lines);
   }
   void remark(const std::string& text, std::optional<std::size_t> line = {}) const {
     sink_.on_remark(fmt::format("{}:{}: {}", file_, line.value_or(line_), text));
@@ -298,7 +312,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   std::shared_ptr<protocol::Stack> stack_;
   const protocol::core::Tap& tap_;
   LostVouches lost_vouches_;
-  std::optional<Belated> belated_;
+  std::optional<Unwitnessed> unwitnessed_;
   Nanos unconfirmed_since_ = kNever;
   std::optional<Captured> waiting_;
   std::optional<Nanos> first_;  // timestamp, from which the stack's clock counts
@@ -306,6 +320,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   std::optional<protocol::VehicleTime>
       bounded_;  // the last time with a bound, since it began to follow a log
   Nanos bounded_at_{};
+  Nanos founded_at_{};
   std::optional<Position> next_;
   std::size_t line_ = 0;
   std::size_t delivered_line_ = 0;
@@ -322,7 +337,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   bool lost_ = false;
   bool restarted_ = false;  // only that has cost it its log
   bool other_plan_ = false;
-  bool has_length_codes_ = false;
+  bool has_length_codes_;  // over 8, or the vehicle needs none
 };
 
 }  // namespace

@@ -16,11 +16,15 @@ void LateFlags::print(Nanos now, std::string lines) {
   print_before(now - span_);
 }
 
-void LateFlags::doubt(Nanos now, std::string_view cause, std::size_t line) {
+void LateFlags::note_cause(Nanos now, std::string_view cause, std::size_t line) {
   if (unknown_ == 0 && now > doubted_until_) {
     cause_ = cause;
     line_ = line;
   }
+}
+
+void LateFlags::doubt(Nanos now, std::string_view cause, std::size_t line) {
+  note_cause(now, cause, line);
   doubted_until_ = now + span_;
 }
 
@@ -30,11 +34,8 @@ void LateFlags::doubt_recent(Nanos now, std::string_view cause, std::size_t line
   flush();
 }
 
-void LateFlags::doubt_these(std::string& lines, std::string_view cause, std::size_t line) {
-  if (unknown_ == 0) {
-    cause_ = cause;
-    line_ = line;
-  }
+void LateFlags::doubt_these(Nanos now, std::string& lines, std::string_view cause, std::size_t line) {
+  note_cause(now, cause, line);
   blank(lines);
 }
 

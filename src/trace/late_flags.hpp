@@ -20,7 +20,7 @@ class LateFlags {
   // Likewise, and since it was last set.
   void doubt_recent(Nanos now, std::string_view cause, std::size_t line);
   // Only those in `lines`, which are yet to be printed.
-  void doubt_these(std::string& lines, std::string_view cause, std::size_t line);
+  void doubt_these(Nanos now, std::string& lines, std::string_view cause, std::size_t line);
   void flush() { print_before(kNever); }
 
   [[nodiscard]] std::size_t unknown() const { return unknown_; }
@@ -34,6 +34,7 @@ class LateFlags {
     std::string lines;
   };
 
+  void note_cause(Nanos now, std::string_view cause, std::size_t line);
   void print_before(Nanos time);
   void blank(std::string& lines);
 
