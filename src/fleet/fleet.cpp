@@ -51,6 +51,9 @@ class Fleet {
                       spec.resume ? next_resume(spec, items_) : shard::Resumes{});
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
+      for (const auto& [item, summary] : merged_.results) {
+        if (finished_line(item, summary).state != State::finished) merged_.missing.push_back(folder_name(item));
+      }
       if (!merged_.results.empty())
         fmt::print(stderr, "kestrel: {} vehicles finished before, and are not run again\n",
                    merged_.results.size());
@@ -160,6 +163,7 @@ class Fleet {
       if (ledger_) ledger_->record(item, summary);
       return true;
     }
+    if (ledger_ && line.failed()) ledger_->record_cut_short(item, summary);
     merged_.missing.push_back(folder_name(item));
     if (!sim::interrupted()) announce(item, "was cut short");
     return true;

@@ -33,6 +33,7 @@ struct Header {
 struct Contents {
   std::optional<Header> header;
   std::map<std::uint64_t, Json> results;
+  std::set<std::uint64_t> finished;  // of those
   std::vector<std::string> damaged;
   std::uintmax_t ended_bytes = 0;  // up to the last newline
 };
@@ -65,6 +66,7 @@ Contents read_ledger(const fs::path& path, bool header_only = false) {
           contents.damaged.push_back(fmt::format("{}:{}", path.string(), number));
       } else if (contents.header) {
         contents.results[line.at("item")] = std::move(line.at("result"));
+        if (!line.contains("cut_short")) contents.finished.insert(line.at("item").get<std::uint64_t>());
       } else {
         contents.header = header_of(line, path);
       }
@@ -88,9 +90,9 @@ void expect_same(const Header& found, const Header& wanted, const fs::path& path
                   path.string(), found.job.kind));
 }
 
-bool is_finished(const Job& job, Shard shard, const std::map<std::uint64_t, Json>& results) {
+bool is_finished(const Job& job, Shard shard, const std::set<std::uint64_t>& finished) {
   std::uint64_t item = shard.index - 1;
-  while (item < job.items && results.contains(item)) item += shard.count;
+  while (item < job.items && finished.contains(item)) item += shard.count;
   return item >= job.items;
 }
 
@@ -98,7 +100,7 @@ Resumes resumes_after(const fs::path& ledger, Resumes otherwise) {
   const Contents earlier = read_ledger(ledger);
   if (!earlier.header) return otherwise;
   const auto& [job, shard, resumes] = *earlier.header;
-  return {resumes.least + (is_finished(job, shard, earlier.results) ? 1 : 0), resumes.most + 1};
+  return {resumes.least + (is_finished(job, shard, earlier.finished) ? 1 : 0), resumes.most + 1};
 }
 
 // Only the time that it took depends on the host.
@@ -220,6 +222,11 @@ void Ledger::record(std::uint64_t item, const Json& result) {
   results_[item] = result;
 }
 
+void Ledger::record_cut_short(std::uint64_t item, const Json& result) {
+  append({{"item", item}, {"result", result}, {"cut_short", true}});
+  results_[item] = result;
+}
+
 // No sync: a result lost with the machine is only computed again.
 void Ledger::append(const Json& line) {
   const std::string text = line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -231,6 +238,7 @@ void Ledger::append(const Json& line) {
 Merged merge(std::span<const fs::path> folders) {
   std::optional<Header> first;
   std::vector<std::pair<Shard, Resumes>> resumed;
+  std::set<std::uint64_t> finished;
   Merged merged;
   for (const fs::path& folder : folders) {
     for (const fs::path& path : ledgers_in(folder)) {
@@ -241,6 +249,7 @@ Merged merge(std::span<const fs::path> folders) {
       expect_same(*contents.header, *first, path);
       if (std::cmp_less_equal(contents.header->shard.index, first->job.items))  // or it has no items
         resumed.emplace_back(contents.header->shard, contents.header->resumes);
+      finished.merge(contents.finished);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {
         if (is_same(result, merged.results.at(item))) continue;
@@ -255,7 +264,7 @@ Merged merge(std::span<const fs::path> folders) {
     throw InputError("no shard-I-of-N.jsonl file in the folders given, or only empty or damaged ones");
   merged.job = first->job;
   for (Shard shard{1, first->shard.count}; shard.index <= shard.count; ++shard.index) {
-    if (!is_finished(merged.job, shard, merged.results)) merged.missing.push_back(shard.name());
+    if (!is_finished(merged.job, shard, finished)) merged.missing.push_back(shard.name());
   }
   for (const auto& [shard, resumes] : resumed) {
     const auto ahead = [most = resumes.most](const auto& other) { return other.second.least > most; };

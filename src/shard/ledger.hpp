@@ -67,6 +67,8 @@ class Ledger {
   [[nodiscard]] const std::vector<std::uint64_t>& pending() const { return pending_; }
   [[nodiscard]] const std::map<std::uint64_t, Json>& results() const { return results_; }
   void record(std::uint64_t item, const Json& result);
+  // Of an item that failed, and was then cut short. It is not run afresh, but its shard stays unfinished.
+  void record_cut_short(std::uint64_t item, const Json& result);
 
  private:
   void append(const Json& line);
