@@ -5,6 +5,7 @@ const largest = values => (values.includes(null) ? null : Math.max(0, ...values)
 
 const MODELS = {
   crashes: "The two buses together have at most k omissions in a window. Nodes only crash and restart. One bus may be out, or die or stick.",
+  "few-crashes": "As for crashes: at most k omissions in a window on both buses together, and nodes only crash and restart. But a node counts against f until it is a member again.",
   all: "One bus keeps to the bound. In any window the other fails in one way: dead, stuck, cut, or a wrong bit in any frames. That is less than the whole bound.",
 };
 

@@ -80,7 +80,7 @@ void Incidents::on_fault(const record::Fault& fault) {
   // Omissions have their own allowance, so that a storm of them cannot crowd out the rest.
   const bool omission = fault.kind == FaultKind::omission;
   if (!has_room(omission ? omissions_ : faults.size() - omissions_)) return;
-  if (lasts(fault.kind)) in_force_.push_back(faults.size());
+  if (lasts(fault.kind) || fault.kind == FaultKind::driven_off) in_force_.push_back(faults.size());
   faults.push_back(fault);
   omissions_ += omission ? 1 : 0;
 }

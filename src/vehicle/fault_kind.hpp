@@ -39,13 +39,14 @@ enum class FaultKind : std::uint8_t {
   force,         // overrides a value of the plant, as a [[force]] does; no record has it
   switch_off,    // a flatsat's node was told to stop, and only waits for its outcomes
   unrecorded,    // a flatsat's node may have run on, but its history is missing
+  driven_off,    // errors have driven a stock adapter bus-off, until a repair line
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
-    {"crash",        "restart",     "pause",    "link_down", "bus_off",    "bus_down",
-     "split",        "flip",        "last_bit", "noise",     "burst",      "babble",
-     "surge",        "power_cycle", "omission", "resume",    "disk_full",  "sync_fail",
-     "disk_corrupt", "repair",      "leave",    "left",      "wrong_plan", "plan_refused",
-     "misled",       "scarce",      "garbled",  "force",     "switch_off", "unrecorded"});
+    {"crash",      "restart",    "pause",        "link_down", "bus_off",      "bus_down", "split",
+     "flip",       "last_bit",   "noise",        "burst",     "babble",       "surge",    "power_cycle",
+     "omission",   "resume",     "disk_full",    "sync_fail", "disk_corrupt", "repair",   "leave",
+     "left",       "wrong_plan", "plan_refused", "misled",    "scarce",       "garbled",  "force",
+     "switch_off", "unrecorded", "driven_off"});
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultKindNames.at(static_cast<std::size_t>(kind));
 }

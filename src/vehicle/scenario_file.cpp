@@ -76,6 +76,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::misled:
     case FaultKind::scarce:
     case FaultKind::garbled:
+    case FaultKind::driven_off:
     case FaultKind::switch_off:
     case FaultKind::unrecorded:
       break;  // not among kScenarioKinds

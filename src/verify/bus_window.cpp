@@ -39,10 +39,10 @@ void BusWindow::add_burst(Nanos at, int frames) {
   burst_until_ = at + burst_silence_;
 }
 
-bool BusWindow::drives_off(Nanos at, NodeId sender) {
+bool BusWindow::count_to_bus_off(NodeId sender) {
   if ((stock_errors_[sender] += 8) < kBusOff) return false;
   stock_errors_[sender] = 0;
-  return at < outside_bursts_.clear_from;
+  return true;
 }
 
 void BusWindow::add_omission(Nanos at, bool counts) {

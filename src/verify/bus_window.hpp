@@ -16,9 +16,12 @@ class BusWindow {
   void set_joining(Nanos now, bool joining);
   // One that does not count still uses up a burst.
   void add_omission(Nanos at, bool counts);
-  // Before that, for a stock adapter, which cannot rest: whether this omission drives its sender bus-off. One
-  // burst of up to 50 frames never counts.
-  bool drives_off(Nanos at, NodeId sender);
+  // Counts an omission as CAN does, and returns whether that makes its sender bus-off.
+  bool count_to_bus_off(NodeId sender);
+  // Whether errors other than one burst of up to 50 frames have broken the bound for that sender.
+  [[nodiscard]] bool exceeded_for(Nanos now, NodeId sender) const {
+    return now < outside_bursts_.clear_from || (sender != kNoNode && contains(faulty_, sender));
+  }
   void add_burst(Nanos at, int frames);
   void add_aimed_error(Nanos at);
   void add_attempt(Nanos end, NodeSet senders, bool failed);

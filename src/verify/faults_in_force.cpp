@@ -40,6 +40,7 @@ void FaultsInForce::add(const Fault& fault) {
       wrong_plan_ &= ~killed;
       end(FaultKind::pause, killed);
       end(FaultKind::babble, killed);
+      end(FaultKind::driven_off, killed);
       break;
     }
     case FaultKind::restart:
@@ -62,6 +63,7 @@ void FaultsInForce::add(const Fault& fault) {
     case FaultKind::pause:
     case FaultKind::link_down:
     case FaultKind::bus_off:
+    case FaultKind::driven_off:
     case FaultKind::bus_down:
     case FaultKind::split:
     case FaultKind::noise:
@@ -104,7 +106,7 @@ NodeSet FaultsInForce::under(FaultKind kind, BusId bus) const {
 }
 
 NodeSet FaultsInForce::unplugged(BusId bus) const {
-  return under(FaultKind::link_down, bus) | under(FaultKind::bus_off, bus);
+  return under(FaultKind::link_down, bus) | under(FaultKind::bus_off, bus) | under(FaultKind::driven_off, bus);
 }
 
 std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet without) const {

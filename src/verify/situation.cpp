@@ -35,21 +35,23 @@ Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
   refresh();
 }
 
+void Situation::reckon_bus_off(const record::Fault& omission) {
+  take_frames();
+  if (!buses_[0].count_to_bus_off(omission.node)) return;
+  on_fault({.at = omission.at,
+            .until = omission.at + kBusOffBits * vehicle_->bit_time(),
+            .kind = vehicle::FaultKind::driven_off,
+            .node = omission.node,
+            .buses = omission.buses});
+}
+
 void Situation::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
   take_frames();
-  faults_.add(fault);
+  if (fault.kind != FaultKind::driven_off || buses_[0].exceeded_for(fault.at, fault.node)) faults_.add(fault);
   faulted_ = true;
   spare_.on_fault();
   const bool counts = fault.node == kNoNode || !contains(outcasts(), fault.node);
-  if (fault.kind == FaultKind::omission && fault.node != kNoNode && vehicle_->hardware.is_stock() &&
-      buses_[0].drives_off(fault.at, fault.node)) {
-    faults_.add({.at = fault.at,
-                 .until = fault.at + kBusOffBits * vehicle_->bit_time(),
-                 .kind = FaultKind::bus_off,
-                 .node = fault.node,
-                 .buses = fault.buses});
-  }
   NodeSet afresh = fault.kind == FaultKind::power_cycle ? ~NodeSet{0} : 0;
   const bool life_changes = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
   if (life_changes && fault.node != kNoNode) afresh = only(fault.node);

@@ -36,6 +36,8 @@ class Situation {
   void end_part() { timeline_.keep_through(now_); }
 
   void on_fault(const record::Fault& fault);
+  // Before that, for a record up to 0.6.0, which lacks its `driven_off` lines.
+  void reckon_bus_off(const record::Fault& omission);
   void on_attempts(std::span<const record::Attempt> attempts);
   // After loading: `classes` has each class's new number, and the vehicle then lacked the nodes `added`.
   void carry_over(std::span<const int> classes, NodeSet added);

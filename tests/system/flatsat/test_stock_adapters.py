@@ -7,7 +7,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from known import known_breach
 from runs import summary_of
 
 FAULTS = """duration_s = 1.0
@@ -16,7 +15,6 @@ fault = [
   {kind = "last_bit", class = "control", at_ms = 500, rejected_by = ["tracker"], crash_sender = true},
   {kind = "burst", bus = "a", frames = 50, at_ms = 800},
 ]"""
-KNOWN = {"membership/correct-excluded": ["seed-12"]}
 HARD = sorted((Path(__file__).parent / "hard").iterdir())
 
 
@@ -117,17 +115,17 @@ def test_the_adversary_stays_under_the_analysis(kestrel, changed):
     light = changed(r"period_ms = (\d+)", r"period_ms = \g<1>0")
     model = "--faults", "crashes"
     assert "no guardian" in json.loads(kestrel("analyze", light, "--json", status=1).stdout)["reason"]
-    for aim in ["--crashes", 0], ["--removal"]:
-        found = kestrel("adversary", light, *model, *aim, "--climbs", 2, "--steps", 60, "--jobs", 1).stdout
+    # A computer's own streams have no bound, since it serves joiners.
+    moved = light.with_name("moved.toml")
+    moved.write_text(re.sub(r'sender = "fc-."', 'sender = "tracker"', light.read_text()))
+    for vehicle, *aim in [moved, "--crashes", 0], [light, "--removal"]:
+        found = kestrel("adversary", vehicle, *model, *aim, "--climbs", 2, "--steps", 60, "--jobs", 1).stdout
         slowest, bound = map(float, re.search(r"([\d.]+) us found, ([\d.]+) us analysed", found).groups())
         assert 0 < slowest <= bound
 
 
-@pytest.mark.known_failure("a long burst drives adapters bus-off")
 def test_random_faults_on_random_stock_vehicles(kestrel, tmp_path):
     options = "--seeds", 100, "--jobs", 1, "--examples", 0
     kestrel("campaign", "--stock", *options, "--out", tmp_path / "night", status=None)
     failures = {check: found["first"] for check, found in summary_of(tmp_path / "night")["failures"].items()}
-    assert {check: seeds for check, seeds in failures.items() if seeds != KNOWN.get(check)} == {}
-    with known_breach():
-        assert not failures
+    assert not failures
