@@ -52,7 +52,8 @@ class Fleet {
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
       for (const auto& [item, summary] : merged_.results) {
-        if (finished_line(item, summary).state != State::finished) merged_.missing.push_back(folder_name(item));
+        if (finished_line(item, summary).state != State::finished)
+          merged_.missing.push_back(folder_name(item));
       }
       if (!merged_.results.empty())
         fmt::print(stderr, "kestrel: {} vehicles finished before, and are not run again\n",

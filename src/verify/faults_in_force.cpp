@@ -106,7 +106,8 @@ NodeSet FaultsInForce::under(FaultKind kind, BusId bus) const {
 }
 
 NodeSet FaultsInForce::unplugged(BusId bus) const {
-  return under(FaultKind::link_down, bus) | under(FaultKind::bus_off, bus) | under(FaultKind::driven_off, bus);
+  return under(FaultKind::link_down, bus) | under(FaultKind::bus_off, bus) |
+         under(FaultKind::driven_off, bus);
 }
 
 std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet without) const {
