@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "pool/elections.hpp"
+
 namespace kestrel::pool {
 namespace {
 
@@ -50,6 +52,19 @@ std::set<std::string> await_marks(Connection& monitor, const std::string& server
   return lacking;
 }
 
+// The engine keeps their share of each stream for them, and gives it to another only once they are removed.
+void remove_former_servers(Connection& monitor, const std::string& server, const Settings& settings) {
+  const Json leader = state_of(monitor, server)["meta_cluster"]["leader"];
+  if (!leader.is_string()) return;
+  const Json replicas = state_of(monitor, leader)["meta_cluster"]["replicas"];
+  for (const Json& replica : replicas) {
+    const std::string id = replica.value("peer", "");
+    if (!id.empty() && replica.value("offline", false) &&
+        std::ranges::count(settings.servers, id, raft_id_of) == 0)
+      monitor.request("$JS.API.SERVER.REMOVE", text_of({{"peer_id", id}}));
+  }
+}
+
 void rest(Clock::duration length, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -72,8 +87,8 @@ std::set<std::string> caught_up_among(const std::set<std::string>& servers, cons
   return found;
 }
 
-void help_to_catch_up(const ServerAddress& server, const Credentials& credentials, Store store,
-                      const std::stop_token& stop) {
+void help_to_catch_up(const ServerAddress& server, const Settings& settings, const Credentials& credentials,
+                      Store store, const std::stop_token& stop) {
   std::optional<Connection> monitor;
   const auto check = [&] {
     if (!monitor) monitor.emplace(Settings{{server}, ""}, credentials, 0s, kMonitor);
@@ -87,6 +102,7 @@ void help_to_catch_up(const ServerAddress& server, const Credentials& credential
         if (lacking.empty() || stop.stop_requested()) return;
         if (!monitor->connected()) throw Unavailable("it is not running");
       }
+      attempt([&] { remove_former_servers(*monitor, server.name(), settings); });
       for (const std::string& stream : lacking) store.force_snapshot(stream);
     }
   };

@@ -14,8 +14,9 @@ std::set<std::string> caught_up_among(const std::set<std::string>& servers, cons
                                       const Credentials& credentials, Store store);
 
 // A server that came back empty can be stuck for good on its leader's snapshot (journal/pool.md). Whenever
-// this one is slow to catch up, this has a new snapshot taken.
-void help_to_catch_up(const ServerAddress& server, const Credentials& credentials, Store store,
-                      const std::stop_token& stop);
+// this one is slow to catch up, this has a new snapshot taken. It also has the engine drop any server that
+// this one has replaced under another name.
+void help_to_catch_up(const ServerAddress& server, const Settings& settings, const Credentials& credentials,
+                      Store store, const std::stop_token& stop);
 
 }  // namespace kestrel::pool

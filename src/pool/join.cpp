@@ -53,7 +53,7 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
   std::vector<std::jthread> helpers;
   if (server && settings.servers.size() > 1) {
     helpers.emplace_back(
-        std::bind_front(help_to_catch_up, server->address(), credentials, Store(*connection)));
+        std::bind_front(help_to_catch_up, server->address(), settings, credentials, Store(*connection)));
     helpers.emplace_back(std::bind_front(take_turns_in_elections, server->address(), credentials));
   }
   work(*connection, options, leaving);

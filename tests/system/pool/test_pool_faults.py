@@ -119,3 +119,19 @@ def test_a_server_that_has_stood_for_election_is_held_back(make_pool, tmp_path):
     log = third.folder / "server/server.log"
     reminder = r"RAFT \[(\w+) - .*Received a voteRequest &{term:0 .* candidate:\1 "
     eventually(lambda: re.search(reminder, log.read_text()), "a stale request in its own name", 300)
+
+
+def test_a_server_with_a_new_name_takes_the_place_of_the_old_one(make_pool):
+    pool = make_pool(3, network=can_make_networks())
+    first, second, old = (machine.start() for machine in pool.servers)
+    pool.await_all_up()
+    for machine in pool.servers:
+        machine.join.process.terminate()
+        machine.join.wait(0)
+    new = pool.add_machine()
+    new.serve = f"{new.host}:{pool.free_port()}"
+    pool.environment["KESTREL_POOL"] = pool.environment["KESTREL_POOL"].replace(old.serve, new.serve)
+    first.start(), second.start(), new.start()
+    pool.await_all_up()
+    second.die()
+    pool.submit("campaign", "--seeds", 1, "--no-shrink").wait(0, 1)
