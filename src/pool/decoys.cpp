@@ -1,5 +1,6 @@
 #include "pool/decoys.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
@@ -9,6 +10,18 @@
 namespace kestrel::pool {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+bool may_hold_settings(const fs::path& folder) {
+  std::error_code unreadable;
+  const fs::path back = fs::relative(folder.parent_path(), folder, unreadable);
+  const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
+  return !leads_in_a_circle && folder.filename() != ".git" && folder.filename() != "__pycache__" &&
+         ::access(folder.c_str(), X_OK) == 0 && !shard::is_claimed(folder);
+}
+
+}  // namespace
 
 std::vector<std::string> unsent_files(const Job& job) {
   constexpr int kMostLookedAt = 2000;
@@ -29,9 +42,7 @@ std::vector<std::string> unsent_files(const Job& job) {
       // Each worker has its own.
       const bool is_library = name.ends_with(".so") || name.find(".so.") != std::string::npos;
       if (entry.is_regular_file(unreadable) && !is_library) unsent.push_back(entry.path());
-      if (entry.is_directory(unreadable) && !entry.is_symlink(unreadable) && !name.starts_with('.') &&
-          name != "__pycache__" && ::access(entry.path().c_str(), X_OK) == 0 && !shard::is_claimed(entry))
-        folders.push_back(entry);
+      if (entry.is_directory(unreadable) && may_hold_settings(entry)) folders.push_back(entry);
     }
   }
   return unsent;
@@ -42,17 +53,27 @@ Decoys::Decoys(const Workplace& place, const std::vector<std::string>& unsent)
   for (const std::string& file : unsent) {
     const fs::path decoy = place.copy_of(file);
     std::error_code in_the_way;
+    for (fs::path above = decoy.parent_path(); !fs::exists(above, in_the_way); above = above.parent_path())
+      made_folders_.insert(above);
     fs::create_directories(decoy.parent_path(), in_the_way);
-    if (::mknod(decoy.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) continue;
+    const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!made) continue;
     files_.insert(file);
+    // The kernel reports no read of an empty file.
+    os::checked(static_cast<int>(::write(made.get(), "\n", 1)), decoy.c_str());
+  }
+  for (const std::string& file : files_) {
+    const fs::path decoy = place.copy_of(file);
     folders_[::inotify_add_watch(events_.get(), decoy.parent_path().c_str(),
-                                 IN_CLOSE | IN_MODIFY | IN_MOVED_TO)] = fs::path(file).parent_path();
+                                 IN_ACCESS | IN_CLOSE_NOWRITE | IN_MODIFY | IN_MOVED_TO)] =
+        fs::path(file).parent_path();
   }
 }
 
 Decoys::~Decoys() {
   std::error_code gone;
   for (const std::string& file : files_) fs::remove(place_.copy_of(file), gone);
+  for (const fs::path& folder : made_folders_) fs::remove(folder, gone);
 }
 
 void Decoys::require_unread() const {
@@ -64,7 +85,7 @@ void Decoys::require_unread() const {
       next += sizeof event + event.len;
       if (event.len == 0) continue;
       const std::string file = folders_.at(event.wd) / static_cast<const char*>(event.name);
-      if (unwritten.erase(file) != 0 && event.mask == IN_CLOSE_NOWRITE)
+      if (unwritten.erase(file) != 0 && (event.mask & (IN_ACCESS | IN_CLOSE_NOWRITE)) != 0)
         throw Refused(fmt::format("a program reads {}, which has not travelled; give it to --send", file));
     }
   }

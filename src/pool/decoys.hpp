@@ -1,5 +1,5 @@
 // A program may do without a file that has not travelled, and silently give another result. So while a worker
-// first starts the programs, empty files stand in for those that stayed behind, to show whether any is read.
+// first starts the programs, blank files stand in for those that stayed behind, to show whether any is read.
 #pragma once
 
 #include "pool/job.hpp"
@@ -22,8 +22,9 @@ class Decoys {
  private:
   const Workplace& place_;
   os::Fd events_;
-  std::map<int, std::filesystem::path> folders_;  // the submitter's, by watch
-  std::set<std::string> files_;                   // likewise
+  std::map<int, std::filesystem::path> folders_;                  // the submitter's, by watch
+  std::set<std::string> files_;                                   // likewise
+  std::set<std::filesystem::path, std::greater<>> made_folders_;  // the deepest first
 };
 
 }  // namespace kestrel::pool

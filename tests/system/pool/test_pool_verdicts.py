@@ -106,6 +106,29 @@ def test_a_program_that_starts_without_its_settings_has_not_passed(make_pool, tm
     pool.submit(*campaign, "--send", "etc", name="sent").wait(1)
 
 
+@pytest.mark.parametrize("file, mode", [("gains", "r+"), (".config/gains", "r"), ("linked/gains", "r")])
+def test_settings_are_missed_wherever_they_lie_and_however_they_are_opened(make_pool, tmp_path, file, mode):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / ".config").mkdir()
+    (tmp_path / "linked").symlink_to(".config")
+    (tmp_path / file).write_text("30")
+    fleet = Fleet(
+        pool, "--vehicles", 1, start=f"os.path.exists({file!r}) and open({file!r}, {mode!r}).read()"
+    )
+    fleet.slow.unlink()
+    fleet.command.says(f"{file}, which has not travelled")
+
+
+def test_files_that_a_program_only_writes_need_not_be_sent(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    start = "open('log', 'a').write('up'); open('state', 'w').close(); open('state').read()"
+    fleet = Fleet(pool, "--vehicles", 1, start=start)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+
+
 @pytest.mark.known_failure("only the files that a program reads at its start are looked for")
 def test_a_program_that_later_does_without_a_file_has_not_passed(make_pool, tmp_path):
     pool = make_pool()
