@@ -61,11 +61,10 @@ pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) 
     kind.job.every_bit = kind.given.every_bit;
     kind.options = kind.given.options(kind.job, {provenance::version(), inputs_in(plan.at("provenance"))});
     kind.options.home = {job.plan.at("folder").get<std::string>(), programs};
-    starts[plan.at("item").get<int>()] = [flown = kind.job, place, expected = plan.at("start")] {
-      campaign::require_submitters_start(campaign::start_programs(flown, place.scratch), expected);
-    };
+    const auto start = [flown = kind.job, place] { return campaign::start_programs(flown, place.scratch); };
+    campaign::require_submitters_start(start(), plan.at("start"));
+    starts[plan.at("item").get<int>()] = start;
   }
-  for (const auto& [item, start] : starts) start();
   const fleet::pooled::Stamps resumed = job.plan.at("resumed");
   // It waits out any outage, as its worker does, which ends it if the job ends.
   const auto connection = std::make_shared<pool::Connection>(

@@ -40,6 +40,15 @@ std::set<std::string> changes_between(const pool::Job& one, const pool::Job& oth
   return changed;
 }
 
+bool has_blank_logbooks(const std::filesystem::path& folder, const Charter& charter) {
+  for (std::uint64_t item = 0; item < charter.vehicles; ++item) {
+    const Logbook logbook = read_logbook(folder, item);
+    if (logbook.landing || logbook.stranded || !logbook.journal.empty() || !logbook.failure.empty())
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool::Connection& connection) {
@@ -50,15 +59,24 @@ std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool:
   const std::optional<pool::Posting> posting =
       pool::insist(pool::kLongestElection, [&] { return pool::Store(connection).posting(earlier.job); });
   const bool stopped = posting && !posting->stopped.empty();
-  // After a cancellation, an edit is meant to be flown. A resume cannot begin again, though.
+  // After a cancellation, an edit is meant to be flown. A resume begins again only if nothing has come of it.
+  if (stopped && spec.resume && !earlier.resumed.empty() && std::cmp_equal(spec.vehicles, earlier.vehicles) &&
+      has_blank_logbooks(spec.folder, earlier)) {
+    earlier.job = pool::id_of(job);
+    earlier.standby = job.plan.at("shape").at(1);
+    draft_papers(spec.folder, job);
+    replace_papers(spec.folder, earlier, {job, this_command()});
+    return earlier;
+  }
   if (const std::optional<Submitted> first = read_submitted(spec.folder);
       first && (!stopped || spec.resume) && pool::id_of(first->job) == earlier.job &&
       (first->command == this_command() || options_in(first->job.plan) == options_in(job.plan))) {
     if (const std::set<std::string> changed = changes_between(first->job, job); !changed.empty()) {
       fmt::print(stderr,
                  "kestrel: following the fleet as it was submitted, WITHOUT the changes to {}. To fly those, "
-                 "choose another --out, or first end it with `kestrel pool cancel {}`\n",
-                 fmt::join(changed, ", "), earlier.job);
+                 "choose another --out{}\n",
+                 fmt::join(changed, ", "),
+                 stopped ? "" : fmt::format(", or first end it with `kestrel pool cancel {}`", earlier.job));
     }
     job = first->job;
     return earlier;

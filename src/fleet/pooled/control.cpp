@@ -50,12 +50,18 @@ void share_journal(pool::Store store, const std::string& job, std::uint64_t item
   });
 }
 
-Control::Control(fs::path folder, std::shared_ptr<pool::Client> client)
-    : folder_(std::move(folder)),
-      charter_(read_charter(folder_)),
+Control::Control(fs::path place, std::shared_ptr<pool::Client> client)
+    : charter_(read_charter(place)),
+      folder_(std::move(place)),
       client_(client ? std::move(client)
                      : std::make_shared<pool::Client>(pool::settings_from_environment(), 0s)),
       beacons_(client_->connection().listen(beacon_subject(charter_.job, "*"))) {}
+
+const fs::path& Control::folder() const try {
+  return folder_.path();
+} catch (const std::runtime_error& moved) {
+  throw InputError(moved.what());
+}
 
 void Control::listen_long_enough() { std::this_thread::sleep_until(listening_since_ + 2 * kBeaconPeriod); }
 
@@ -77,9 +83,9 @@ std::vector<Beacon> Control::copies_of(std::uint64_t item) {
 
 // Before it is shown, since the engine may forget it.
 void Control::save_failure(std::uint64_t item, const std::string& failure) {
-  if (!failures_.contains(item)) failures_[item] = read_logbook(folder_, item).failure;
-  if (failure.empty() || !failures_[item].empty() || !is_on_pool(folder_)) return;
-  OpenLogbook logbook(folder_, item);
+  if (!failures_.contains(item)) failures_[item] = read_logbook(folder(), item).failure;
+  if (failure.empty() || !failures_[item].empty() || !is_on_pool(folder())) return;
+  OpenLogbook logbook(folder(), item);
   if (logbook.failure.empty()) logbook.failure = failure;
   logbook.save();
   failures_[item] = logbook.failure;
@@ -90,7 +96,7 @@ std::optional<Landing> Control::landing_in(const pool::Outcome& outcome) {
   const Landing landing = outcome.result;
   save_failure(outcome.item, landing.last.failure);
   const bool counts =
-      !landing.lost.empty() || begins_with(landing.journal, read_logbook(folder_, outcome.item).journal);
+      !landing.lost.empty() || begins_with(landing.journal, read_logbook(folder(), outcome.item).journal);
   return counts ? std::optional(landing) : std::nullopt;
 }
 
@@ -135,7 +141,7 @@ std::vector<Line> Control::call_roll() {
   const std::map<std::uint64_t, Line> flying = in_flight();
   std::vector<Line> lines;
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
-    const Logbook logbook = read_logbook(folder_, item);
+    const Logbook logbook = read_logbook(folder(), item);
     const std::optional<Landing>& landing = logbook.landing;
     failures_[item] = landing ? landing->last.failure : logbook.failure;
     if (!landing) {
@@ -171,7 +177,7 @@ std::set<std::uint64_t> Control::begun() const {
       return pool::Store(client_->connection()).items_with_notes(charter_.job, kDeedNotes);
     });
     std::set<std::uint64_t> all(items.begin(), items.end());
-    for (const auto& [item, deed] : read_deeds(folder_)) all.insert(item);
+    for (const auto& [item, deed] : read_deeds(folder())) all.insert(item);
     return all;
   } catch (const pool::Unavailable& error) {
     throw InputError(error.what());
@@ -190,7 +196,7 @@ std::string Control::inject(std::uint64_t item, const std::string& fault) const 
   try {
     // Long enough for a standby to take over, even if the servers need several elections.
     return pool::insist(4 * pool::kLongestElection, [&] {
-      OpenLogbook logbook(folder_, item);
+      OpenLogbook logbook(folder(), item);
       if (logbook.landing)
         throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
       const std::optional<Answer> held = ask_owner(item, {logbook.journal, fault});
@@ -239,7 +245,7 @@ bool Control::stop() {
   // Those that wait come first, or they would take off on the cores that the others leave.
   for (const Line& line : lines) {
     if (line.state >= State::finished) continue;
-    OpenLogbook logbook(folder_, line.item);
+    OpenLogbook logbook(folder(), line.item);
     if (logbook.landing || logbook.is_stopped()) continue;
     if (flown.contains(line.item) || !logbook.journal.empty()) {
       flying.push_back(line.item);
@@ -255,7 +261,7 @@ bool Control::stop() {
 }
 
 std::optional<pool::RemoteFolder> Control::folder_of(std::uint64_t item) {
-  if (const std::optional<Landing> landing = read_logbook(folder_, item).landing)
+  if (const std::optional<Landing> landing = read_logbook(folder(), item).landing)
     return landing->lost.empty() && !is_home(item) ? std::optional(landing->folder) : std::nullopt;
   const std::vector<Beacon> copies = copies_of(item);
   return !copies.empty() && copies[0].line.under_way() ? std::optional(copies[0].folder) : std::nullopt;
@@ -263,7 +269,7 @@ std::optional<pool::RemoteFolder> Control::folder_of(std::uint64_t item) {
 
 std::optional<Control::Settled> Control::settled_part(std::uint64_t item) {
   const std::vector<Beacon> copies = copies_of(item);
-  const Logbook logbook = read_logbook(folder_, item);
+  const Logbook logbook = read_logbook(folder(), item);
   const auto whole = [&](const Landing& landing) {
     if (!landing.lost.empty())
       throw InputError(fmt::format("{} is lost: {}", folder_name(item), landing.lost));
@@ -287,7 +293,7 @@ std::optional<Control::Settled> Control::settled_part(std::uint64_t item) {
 }
 
 Nanos Control::settled_time(std::uint64_t item, const std::string& flight) {
-  const Journal journal = read_logbook(folder_, item).journal;
+  const Journal journal = read_logbook(folder(), item).journal;
   Nanos to = kLongAgo;
   for (const Beacon& copy : copies_of(item)) {
     const Checkpoint& reached = copy.deed.checkpoint;
@@ -317,21 +323,21 @@ void Control::copy_run(const pool::RemoteFolder& from, const fs::path& to) const
 
 fs::path Control::fetch(std::uint64_t item) {
   const std::string name = folder_name(item);
-  std::string advice = where_earlier_run_is(folder_, charter_, item);
+  std::string advice = where_earlier_run_is(folder(), charter_, item);
   try {
-    if (const OpenLogbook logbook(folder_, item); logbook.landing) {
+    if (const OpenLogbook logbook(folder(), item); logbook.landing) {
       const Landing& landing = *logbook.landing;
       if (!landing.lost.empty() && logbook.stranded)
-        return salvage(client_->connection(), folder_, item, *logbook.stranded);
+        return salvage(client_->connection(), folder(), item, *logbook.stranded);
       if (!landing.lost.empty())
         throw InputError(fmt::format("{} is lost: {}{}", name, landing.lost, advice));
-      move_in(folder_, item);
-      if (is_home(item)) return folder_ / name;
+      move_in(folder(), item);
+      if (is_home(item)) return folder() / name;
       if (!landing.remake.empty()) advice = ". This makes it again: " + landing.remake;
-      download(client_->connection(), folder_, item, landing);
-      move_in(folder_, item);
+      download(client_->connection(), folder(), item, landing);
+      move_in(folder(), item);
       pool::attempt([&] { pool::clear_from_shelf(client_->connection(), landing.folder); });
-      return folder_ / name;
+      return folder() / name;
     }
     return fetch_so_far(item);
   } catch (const pool::Unavailable& error) {
@@ -353,8 +359,8 @@ fs::path Control::fetch_so_far(std::uint64_t item) {
     throw InputError(fmt::format("{} is not flying; if it has ended, the fleet's own command collects it",
                                  folder_name(item)));
   });
-  fs::path copy = papers_in(folder_) / "so-far" / folder_name(item);
-  const fs::path draft = papers_in(folder_) / (folder_name(item) + ".so-far");
+  fs::path copy = papers_in(folder()) / "so-far" / folder_name(item);
+  const fs::path draft = papers_in(folder()) / (folder_name(item) + ".so-far");
   // Its record may begin a new volume, or drop an old one, in the middle of the copy.
   const record::RunInfo info = pool::insist(2 * pool::kLongestAnswer, [&] {
     copy_run(from, draft);
@@ -379,7 +385,7 @@ fs::path Control::fetch_so_far(std::uint64_t item) {
 }
 
 fs::path Control::gather(std::vector<std::string>& gaps) {
-  fs::path all = papers_in(folder_) / "so-far";
+  fs::path all = papers_in(folder()) / "so-far";
   fs::create_directory(all);
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
     const fs::path place = all / folder_name(item);
@@ -399,12 +405,12 @@ fs::path Control::gather(std::vector<std::string>& gaps) {
 }
 
 void Control::close_if_whole() const {
-  if (!fs::exists(folder_ / "summary.json")) return;
+  if (!fs::exists(folder() / "summary.json")) return;
   for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
     if (!is_home(item)) return;
   }
-  delete_earlier_runs(folder_, charter_);
-  remove_papers(folder_);
+  delete_earlier_runs(folder(), charter_);
+  remove_papers(folder());
 }
 
 }  // namespace kestrel::fleet::pooled

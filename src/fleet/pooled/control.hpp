@@ -3,6 +3,7 @@
 
 #include "fleet/pooled/homecoming.hpp"
 #include "fleet/pooled/papers.hpp"
+#include "os/held_folder.hpp"
 #include "pool/client.hpp"
 
 namespace kestrel::fleet::pooled {
@@ -11,7 +12,10 @@ namespace kestrel::fleet::pooled {
 class Control {
  public:
   // By KESTREL_POOL and KESTREL_TOKEN, unless there is a client already.
-  explicit Control(std::filesystem::path folder, std::shared_ptr<pool::Client> client = {});
+  explicit Control(std::filesystem::path place, std::shared_ptr<pool::Client> client = {});
+
+  // It throws once that path leads elsewhere, since another fleet may have it by then.
+  [[nodiscard]] const std::filesystem::path& folder() const;
 
   // Waits until it has listened for long enough.
   std::vector<Line> call_roll();
@@ -46,7 +50,7 @@ class Control {
   std::filesystem::path fetch(std::uint64_t item);
   // Fetches all that can be. Returns a folder that has them all, and adds the others to `gaps`.
   std::filesystem::path gather(std::vector<std::string>& gaps);
-  [[nodiscard]] bool is_home(std::uint64_t item) const { return pooled::is_home(folder_, item); }
+  [[nodiscard]] bool is_home(std::uint64_t item) const { return pooled::is_home(folder(), item); }
   // If the fleet has ended and every record is here, makes the folder that of an ordinary fleet.
   void close_if_whole() const;
 
@@ -63,8 +67,8 @@ class Control {
   std::string add_to_journal(std::uint64_t item, OpenLogbook& logbook, const Injection& injection) const;
   void copy_run(const pool::RemoteFolder& from, const std::filesystem::path& to) const;
 
-  std::filesystem::path folder_;
   Charter charter_;
+  os::HeldFolder folder_;
   std::shared_ptr<pool::Client> client_;
   std::map<std::uint64_t, std::string> failures_;  // as their logbooks had them
   pool::Subscription beacons_;

@@ -1,6 +1,7 @@
 #include "fleet/pooled/homecoming.hpp"
 
 #include "fleet/pooled/resume.hpp"
+#include "os/held_folder.hpp"
 #include "record/chunk_file.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/run_folder.hpp"
@@ -27,8 +28,9 @@ void download(pool::Connection& connection, const fs::path& fleet, std::uint64_t
               const Landing& landing) {
   const fs::path whole = whole_copy_of(fleet, item);
   const fs::path draft = fs::path(whole).replace_extension("part");
+  const os::HeldFolder held(fleet);
   pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
-  const fs::path home = fleet / folder_name(item);
+  const fs::path home = held.path() / folder_name(item);
   store::set_aside(home, "run");
   store::claim_folder(home, "run");
   const Charter charter = read_charter(fleet);

@@ -32,6 +32,14 @@ void write_paper(const fs::path& file, const Json& paper) {
   vehicle::sync_to_disk(file.parent_path());
 }
 
+fs::path complete_draft(const fs::path& folder, const Charter& charter, const Submitted& submitted) {
+  fs::path draft = draft_papers_in(folder);
+  write_paper(draft / job_file(folder).filename(),
+              {{"job", submitted.job}, {"command", submitted.command}, {"unsent", submitted.job.unsent}});
+  write_paper(draft / charter_file(folder).filename(), charter);
+  return draft;
+}
+
 constexpr const char* kMirrorPrefix = ".mirror-";
 
 void remove_unheld_mirrors(const fs::path& folder) {
@@ -80,12 +88,19 @@ void draft_papers(const fs::path& folder, const pool::Job& job) {
 }
 
 void write_papers(const fs::path& folder, const Charter& charter, const Submitted& submitted) {
-  const fs::path draft = draft_papers_in(folder);
-  write_paper(draft / job_file(folder).filename(),
-              {{"job", submitted.job}, {"command", submitted.command}, {"unsent", submitted.job.unsent}});
-  write_paper(draft / charter_file(folder).filename(), charter);
-  fs::rename(draft, papers_in(folder));
+  fs::rename(complete_draft(folder, charter, submitted), papers_in(folder));
   vehicle::sync_to_disk(folder);
+}
+
+// The charter goes last, so the same command does it all again if this is cut short.
+void replace_papers(const fs::path& folder, const Charter& charter, const Submitted& submitted) {
+  const fs::path draft = complete_draft(folder, charter, submitted);
+  const fs::path copies = file_copies_in(papers_in(folder));
+  for (const fs::path& spent : {deeds_file(folder), copies}) fs::remove_all(spent);
+  for (const fs::path& paper : {copies, job_file(folder), charter_file(folder)})
+    fs::rename(draft / paper.filename(), paper);
+  vehicle::sync_to_disk(papers_in(folder));
+  fs::remove(draft);
 }
 
 std::pair<fs::path, os::FileLock> claim_mirror_folder(const fs::path& folder) {
@@ -126,12 +141,13 @@ Logbook read_logbook(const fs::path& folder, std::uint64_t item) {
 }
 
 OpenLogbook::OpenLogbook(const fs::path& folder, std::uint64_t item)
-    : file_(logbook_file(folder, item)), lock_(fs::path(file_).replace_extension("lock")) {
+    : folder_(folder), file_(logbook_file(folder, item)), lock_(fs::path(file_).replace_extension("lock")) {
   while (!lock_.try_lock(os::Sharing::alone)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   Logbook::operator=(read_logbook(folder, item));
 }
 
 void OpenLogbook::save() const {
+  folder_.require_in_place();
   Json paper{{"journal", journal}, {"failure", failure}};
   if (landing) paper["landing"] = *landing;
   if (stranded) paper["stranded"] = *stranded;

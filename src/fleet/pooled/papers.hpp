@@ -4,6 +4,7 @@
 
 #include "fleet/pooled/messages.hpp"
 #include "os/file_lock.hpp"
+#include "os/held_folder.hpp"
 
 namespace kestrel::fleet::pooled {
 
@@ -44,6 +45,9 @@ inline std::filesystem::path file_copies_in(const std::filesystem::path& papers)
 void draft_papers(const std::filesystem::path& folder, const pool::Job& job);
 void write_papers(const std::filesystem::path& folder, const Charter& charter, const Submitted& submitted);
 
+// Likewise, in place of papers that have nothing in their logbooks.
+void replace_papers(const std::filesystem::path& folder, const Charter& charter, const Submitted& submitted);
+
 // A new folder beside the papers, which may go while a Mirror is still being read. Any that nobody holds are
 // removed, now and with the papers.
 std::pair<std::filesystem::path, os::FileLock> claim_mirror_folder(const std::filesystem::path& folder);
@@ -81,6 +85,7 @@ class OpenLogbook : public Logbook {
   void save() const;
 
  private:
+  os::HeldFolder folder_;
   std::filesystem::path file_;
   os::FileLock lock_;
 };

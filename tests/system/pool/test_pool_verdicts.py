@@ -1,11 +1,13 @@
 """A pool passes nothing that has failed, was cut short, or was not flown as one machine would fly it."""
 
 import shutil
+import signal
 
 import pooled_fleets
 import pytest
 from known import known_breach
 from pooled_fleets import GAUGE, Fleet, fly_unfollowed, is_flying
+from pools import Rig
 from running import eventually
 from runs import summary_of
 
@@ -189,3 +191,44 @@ def test_a_missing_file_excuses_no_broken_promise(make_pool, tmp_path, line, los
         assert "durability" in summary["failed_without_result"]["vehicle-001"]
     else:
         assert summary["violations"] and summary["program_failures"]
+
+
+def test_a_failure_that_spoils_the_next_start_still_counts(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    rig = Rig(pool, 4)
+    rig.have(4, "open('data/unlucky.txt', 'w').close()")
+    submit = rig.submit("--no-shrink")
+    submit.wait(1)
+    assert summary_of(rig.out)["failed_runs"]
+
+
+def test_a_fleet_whose_folder_is_moved_leaves_the_next_one_of_that_name_alone(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=2)
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(is_flying)
+    fleet.command.process.send_signal(signal.SIGSTOP)
+    fleet.out.rename(tmp_path / "old")
+    second = pool.submit(*fleet.arguments, "--seed", 9, name="second")
+    second.says("on the pool")
+    fleet.command.process.send_signal(signal.SIGCONT)
+    fleet.slow.unlink()
+    fleet.command.wait(2), second.wait(0)
+    assert summary_of(fleet.out / "vehicle-001")["seed"] == 9
+
+
+def test_a_resume_that_never_took_off_can_be_given_the_file_that_it_lacked(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / "gains").touch()
+    fleet = Fleet(pool, "--vehicles", 1, "--send=gains", start="open('gains').read()")
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    resume = "fleet", "vehicle.toml", "--vehicles", 1, "--duration", 0.1, "--out", fleet.out, "--resume"
+    (tmp_path / "gauge.py").write_text(
+        "#!/usr/bin/python3\nimport kestrel\nopen('gains').read()\nkestrel.run(kestrel.Application())"
+    )
+    pool.submit(*resume, name="second").wait(2)
+    pool.submit(*resume, "--send", "gains", name="third").wait(0)
+    assert not (fleet.out / "earlier").exists()
