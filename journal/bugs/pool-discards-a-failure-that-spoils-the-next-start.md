@@ -8,6 +8,6 @@
 
 **Fix.** That control asks only whether the machine can run the vehicle, and no longer whether its programs pass.
 
-**Cost.** A library that is removed from a worker during a job is blamed on the program, as it was in 0.6.0.
+**Still open.** A library or file that is removed from a worker during a job is blamed on the program, as it was in 0.6.0.
 
-**Test.** `test_pool_verdicts.py`: `test_a_failure_that_spoils_the_next_start_still_counts`.
+**Test.** `test_pool_verdicts.py`: `test_a_failure_that_spoils_the_next_start_still_counts`. `test_a_file_that_a_worker_loses_during_a_job_fails_no_seed` is a known failure.

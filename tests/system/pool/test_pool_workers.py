@@ -8,10 +8,12 @@ from pathlib import Path
 
 import pooled_fleets
 import pytest
+from known import known_breach
 from pooled_fleets import GAUGE, VEHICLE, Fleet, is_flying
 from pools import Rig
 from preload import preload
 from running import eventually
+from runs import summary_of
 
 OWN_MOUNTS = ["unshare", "--user", "--map-root-user", "--mount"]
 
@@ -179,3 +181,18 @@ def test_a_resumed_vehicle_is_followed_through_its_machines_death(make_pool, mon
     fleet.slow.unlink()
     command.wait(0), follow.wait(0)
     assert sorted(follow.output().splitlines()) == sorted(pool.kestrel("history", run).stdout.splitlines())
+
+
+@pytest.mark.known_failure("only a worker's first start of the programs is compared with the submitter's")
+def test_a_file_that_a_worker_loses_during_a_job_fails_no_seed(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    rig = Rig(pool, 6)
+    rig.hold(*range(1, 7))
+    submit = rig.submit("--no-shrink")
+    eventually(lambda: any(map(rig.machines_of, range(1, 7))), "a seed", 300)
+    next(machine.folder.glob("jobs/**/limits.py")).unlink()
+    rig.hold()
+    submit.wait(1)
+    with known_breach():
+        assert summary_of(rig.out)["failed_runs"] == 1
