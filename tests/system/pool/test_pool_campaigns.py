@@ -280,6 +280,9 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     (rig.folder / "common/gains").touch()
     for link, target in ("tank.py", "real/tank.py"), ("extra/tables", "../common"), ("extra/circle", "."):
         (rig.folder / link).symlink_to(target)
+    # The results name the module, which has moved.
+    shutil.rmtree(rig.folder / "alone")
+    pool.start([pool.binary, *rig.campaign, "--out", "alone"], "alone", rig.folder).wait(1)
     needs = "open('extra/tables/gains'); open('extra/logs/today', 'w')"
     for seeds, code, cause in (
         ([1, 2, 3, 4], "assert os.path.exists('extra'); " + needs, "every run failed on the pool"),
