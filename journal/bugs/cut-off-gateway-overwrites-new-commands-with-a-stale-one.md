@@ -6,12 +6,12 @@
 
 **Cause.** A gateway that was alone in its last view took any other frame with a set point's identifier for a stale one. The checker judged each gateway by its own views.
 
-**Fix.** A gateway that hears its set point overwritten restores it only once it knows that it is not the one that is cut off: at its next timely delivery, or after 500 ms in which it was not excluded and kept its clock's bound.
+**Fix.** A gateway that hears its set point overwritten restores it only once it knows that it is not the one that is cut off: at its next timely delivery, or if it still hears the group 500 ms later.
 It no longer needs to be alone. The new check `command-stale` follows the positions of the commands that the segment carried.
 
 The report suggested answering only a frame that equals an older command. For a valve that is told on, off, on, the new command is such a frame.
 
-The new check at once found a leaver that stalled, and then wrote its last command after its heir's. It is told `excluded` only after its outcomes, so it now stands down when it hears the other write.
+The new check at once found a leaver that stalled, and then wrote its last command after its heir's. It is told `excluded` only after its outcomes, so it now stands down as soon as its stack is no member.
 
 **Cost.** A command that a stalled gateway's controller sends late stands until the next delivery, where it stood for one frame.
 

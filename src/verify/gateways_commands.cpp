@@ -60,9 +60,7 @@ void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
     Lane& lane = lane_of(post, mapping);
-    if (!mapping.command || !stream.has_id_of(line.frame)) continue;
-    for (Command& command : post.commands) command.optional |= post.leaving;
-    if (!mapping.repeat) continue;
+    if (!mapping.repeat || !stream.has_id_of(line.frame)) continue;
     // It reads this only when its stall is over.
     const bool stalled = line.at <= post.stalled_until;
     const bool differs = post.active_since != kNever && lane.previous && *lane.previous != line.frame.data;
@@ -152,6 +150,8 @@ void Gateways::note_idle(Post& post, Nanos until) {
   const Cable& cable = cables_[post.segment];
   const vehicle::Segment& segment = segment_of(post);
   const Nanos leeway = slack(segment.command_timeout);
+  // A leaver is told late that it is out.
+  if (post.leaving && !contains(context_->situation.view(), post.node)) return;
   // A stall may have cost it a command that it still waits for, until that one's time is up.
   const Nanos free =
       std::max({cable.idle_since, cable.troubled_until, post.stalled_until + segment.command_timeout});

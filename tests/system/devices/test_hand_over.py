@@ -166,6 +166,32 @@ def test_a_gateway_that_is_cut_off_does_not_answer_a_new_command_with_its_old_on
         assert set_points(history) == sorted(set_points(history)) and set_points(history)[-1] == 3
 
 
+def test_a_cut_off_computer_with_a_pulse_does_not_restore_its_set_point(fly):
+    nodes = 'hardware = {time_source = "pulse"}' + NODES.replace('["gw-a", "gw-b"]', '["fc-b", "fc-c"]')
+    stream = TORQUE + "period_ms = 1000, offset_ms = 100, repeat = true"
+    history = fly(stream, fault("link_down", "fc-b", 500), duration_s=3, nodes=nodes)
+    assert set_points(history) == [0, 0, 1, 2]
+
+
+def test_a_standby_that_must_stay_keeps_its_set_point(fly):
+    own = 'name = "own", sender = "fc-b", class = "control", bytes = 1, period_ms = 10, offset_ms = 9'
+    history = fly(
+        TORQUE + "period_ms = 1000, offset_ms = 100, repeat = true}, {" + own,
+        *[fault("leave", "fc-b", 50), fault("crash", "fc-c", 52), fault("crash", "gw-a", 500)],
+        duration_s=1,
+        nodes=NODES.replace('["gw-a", "gw-b"]', '["gw-a", "fc-b"]'),
+    )
+    assert [line["sent_by"] for line in frames(history, "201")] == [["gw-a"], ["fc-b"]]
+
+
+def test_a_standby_forgets_what_it_delivered_before_an_absence(fly):
+    alike = SPEED.replace("bytes = 8", "bytes = 0") + "period_ms = 500, offset_ms = 100"
+    history = fly(
+        alike, fault("pause", "gw-b", 550, for_ms=100), fault("crash", "gw-a", 1098), duration_s=1.3
+    )
+    assert [line.get("via") for line in delivered(history, "speed")] == [None, None, "gw-b"]
+
+
 def test_a_leaver_that_stalls_writes_nothing_after_its_heir(fly):
     for at in range(210, 222):
         faults = fault("leave", "gw-a", at), fault("pause", "gw-a", at + 0.3, for_ms=15)
