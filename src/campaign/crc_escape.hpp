@@ -14,6 +14,8 @@ void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<co
                NodeSet seen_by);
 
 using Misreading = std::vector<int>;
+// The flips that turn one frame into another, if that is as long on the wire.
+std::optional<Misreading> flips_between(can::FrameView frame, can::FrameView got);
 // Flips that change only the payload, and leave the frame's end where it is.
 std::optional<Misreading> three_flips(const can::Frame& frame);
 // As many as it takes to pass the check in a data frame's count too. Against a wide frame, three.

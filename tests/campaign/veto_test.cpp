@@ -73,18 +73,6 @@ std::ptrdiff_t frames_of(const Played& run, std::string_view kind) {
                                [&](const record::Attempt& one) { return one.kind.data() == kind; });
 }
 
-// The flips that turn one frame into another that is as long on the wire.
-std::optional<Misreading> flips_between(const can::Frame& sent, const can::Frame& read) {
-  const can::WireBits from = can::encode(sent);
-  const can::WireBits to = can::encode(read);
-  if (from.size != to.size) return std::nullopt;
-  Misreading flips;
-  for (int bit = 0; bit < from.size; ++bit) {
-    if (from.levels[bit] != to.levels[bit]) flips.push_back(bit);
-  }
-  return flips;
-}
-
 // It is read as the frame that another, quiet sender is going to send next.
 void read_as_anothers(bool by_that_sender_too) {
   sim::Job job = job_of("kestrel-9", "campaign/one_bus.toml");
