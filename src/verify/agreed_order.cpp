@@ -132,10 +132,13 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
 void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const HistoryEntry& view) {
   membership_->on_view(delivery.nodes, view.members());
   if (position >= view_end_) {
+    const Slot* before = position == 0 ? nullptr : find(position - 1);
+    const NodeSet stays = before != nullptr && before->filled() ? context_->situation.view() : 0;
     view_end_ = position + 1;
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
     if (!context_->situation.free_restarts().spent_on(position))
       membership_->on_new_view(delivery.at, lowest(delivery.nodes), position, view);
+    membership_->on_admitted(view.members() & ~stays);
     limits_.on_new_view(view.members());
     context_->situation.on_new_view(view.members());
   }

@@ -51,6 +51,7 @@ void Membership::update() {
     context_->verdict[Promise::recovery].tested |= contains(been_members_, node) || waits_[node].at > 0ns;
   });
   been_members_ |= conditions.in_group;
+  admitted_ &= waiting & situation.view();
   waiting_ = waiting;
   late_back_ &= waiting;
 
@@ -153,7 +154,7 @@ NodeSet Membership::beyond_suspicion() const {
   const Nanos now = context_->situation.now();
   const Conditions conditions = timeline.throughout(now, now);
   return conditions.calm && context_->vehicle.hardware.promises_times()
-             ? timeline.now().members() & conditions.established
+             ? (timeline.now().members() | admitted_) & conditions.established
              : 0;
 }
 
@@ -168,7 +169,7 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
 }
 
 void Membership::on_excluded(const record::Event& event) {
-  if (!contains(beyond_suspicion(), event.node)) return;
+  if (!contains(beyond_suspicion() & ~admitted_, event.node)) return;
   on_wrong(only(event.node),
            {event.at,
             "correct-excluded",

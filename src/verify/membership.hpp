@@ -22,6 +22,8 @@ class Membership {
   // Call these before the situation takes note.
   void on_view(NodeSet nodes, NodeSet members);
   void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view);
+  // After that: those are new in that view.
+  void on_admitted(NodeSet nodes) { admitted_ |= nodes; }
   // For any node but one that was asked to leave.
   void on_excluded(const record::Event& event);
 
@@ -32,7 +34,7 @@ class Membership {
       judge_held(restart_excused);
   }
 
-  KESTREL_SAVED_EXCEPT((context_), failed_, overdue_, waiting_, been_members_, late_back_, babbling_,
+  KESTREL_SAVED_EXCEPT((context_), failed_, overdue_, waiting_, been_members_, admitted_, late_back_, babbling_,
                        failures_, waits_, babbles_, counted_by_, held_, last_fault_, next_due_);
 
  private:
@@ -75,6 +77,7 @@ class Membership {
   NodeSet overdue_ = 0;  // failed, and past their time in the view of some member
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet been_members_ = 0;
+  NodeSet admitted_ = 0;  // and correct ever since, but yet to deliver that view
   NodeSet late_back_ = 0;
   NodeSet babbling_ = 0;  // in the view
   std::array<Failure, kMaxNodes> failures_{};
