@@ -2,7 +2,7 @@
 //
 // While nothing is being confirmed, the computers may have come back with another plan. So the node is then
 // *hushed*: it sends only what its group needs to go on, in forms that are no plan's data. The table of
-// frames says which those are.
+// frames says which those are. Once it has heard another plan's group begin, its own is over.
 #pragma once
 
 #include "protocol/core/plan.hpp"
@@ -18,12 +18,15 @@ class PlanGuard {
  public:
   explicit PlanGuard(const Plan& plan) : time_to_hush_(time_to_hush(plan)) {}
 
+  void on_other_hello(Nanos at) { other_hello_at_ = at; }
   // An era has been founded with another plan.
   void on_supplanted() { supplanted_ = true; }
   void on_progress() { supplanted_ = false; }
   // A group has had this plan.
   void on_proved() { proved_ = true; }
 
+  // Another plan's founding is then no misread frame.
+  [[nodiscard]] bool expects_other_founding(Nanos at) const { return at < other_hello_at_ + kRecovery; }
   [[nodiscard]] bool is_supplanted() const { return supplanted_; }
   [[nodiscard]] bool is_proved() const { return proved_; }
   // A majority of the computers had this plan at `sure_at`. A `passive` sender cannot destroy a frame that
@@ -34,6 +37,7 @@ class PlanGuard {
 
  private:
   Nanos time_to_hush_;
+  Nanos other_hello_at_ = kLongAgo;
   bool supplanted_ = false;
   bool proved_ = false;
 };
