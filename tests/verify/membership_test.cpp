@@ -51,6 +51,17 @@ TEST_F(Membership, CatchesTheRemovalOfACorrectNode) {
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed"));
 }
 
+TEST_F(Membership, ANodeIsProtectedFromTheViewThatAdmitsIt) {
+  crash(kSun);
+  view(members);
+  restart(kSun);
+  wait(30ms);
+  deliver(members, next++, HistoryEntry::view(kAll));
+  wait(1ms);
+  view(members);
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed"));
+}
+
 TEST_F(Membership, ABurstOfFiftyOnBothBusesIsNoExcuseButALongerOneIs) {
   fault(FaultKind::burst, kNoNode, kBothBuses).frames = 50;
   omissions(kBothBuses, 50);
