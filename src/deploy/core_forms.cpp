@@ -1,5 +1,6 @@
 // Which form each stream's frames take, and how many identifiers that gets: see codec/data.hpp.
 #include "deploy/core_layout.hpp"
+#include "deploy/stock_timing.hpp"
 #include "protocol/core/codec/data.hpp"
 
 namespace kestrel::deploy {
@@ -70,7 +71,8 @@ void CoreLayout::choose_forms(const Vehicle& vehicle) {
       s.shares = !s.urgent;
       s.wide = false;
       s.gaps = 0;
-      cadences_[id].stale = cadences_[id].step = s.deadline / kStepsInDeadline;
+      cadences_[id].stale = cadences_[id].step =
+          std::max(s.deadline / kStepsInDeadline, finest_step(vehicle, plan_.timing, s));
     }
   }
 }

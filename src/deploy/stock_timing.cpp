@@ -1,6 +1,7 @@
 #include "deploy/stock_timing.hpp"
 
 #include "can/frame.hpp"
+#include "protocol/core/codec/data.hpp"
 #include "vehicle/revision.hpp"
 
 namespace kestrel::deploy {
@@ -65,6 +66,12 @@ void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Ti
   t.checkpoint_beats = 0;
   t.stragglers = 50ms + t.hello;
   t.probation = vehicle.hardware.rejoin_time() * 2 / 5;
+}
+
+Nanos finest_step(const vehicle::Vehicle& vehicle, const protocol::core::Timing& t,
+                  const protocol::core::StreamPlan& stream) {
+  if (!vehicle.hardware.is_stock()) return 1ns;
+  return ((protocol::core::kMostQuietBeats + 2) * t.beat + t.stall) / (1 << (stamp_bits(stream) - 1)) + 1ns;
 }
 
 void lay_out_stock_slots(const vehicle::Vehicle& vehicle, protocol::core::Plan& plan) {

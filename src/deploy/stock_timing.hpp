@@ -22,5 +22,9 @@ void seat_idlest_first(const vehicle::Vehicle& vehicle, std::vector<NodeId>& com
 // A life-sign may wait in its node behind a slower frame, and so miss the next beat. Each node is therefore
 // called twice in the time for which it may be silent.
 void lay_out_stock_slots(const vehicle::Vehicle& vehicle, protocol::core::Plan& plan);
+// Of a stream's claims. A stock adapter takes no stamp back, and its frame may wait until its node is removed
+// or the log has stood still. That must fit in the second half of a stamp's round.
+Nanos finest_step(const vehicle::Vehicle& vehicle, const protocol::core::Timing& t,
+                  const protocol::core::StreamPlan& stream);
 
 }  // namespace kestrel::deploy

@@ -34,8 +34,8 @@ class Membership {
       judge_held(restart_excused);
   }
 
-  KESTREL_SAVED_EXCEPT((context_), failed_, overdue_, waiting_, been_members_, admitted_, late_back_, babbling_,
-                       failures_, waits_, babbles_, counted_by_, held_, last_fault_, next_due_);
+  KESTREL_SAVED_EXCEPT((context_), failed_, overdue_, waiting_, been_members_, admitted_, late_back_,
+                       babbling_, failures_, waits_, babbles_, counted_by_, held_, last_fault_, next_due_);
 
  private:
   struct Wrong {

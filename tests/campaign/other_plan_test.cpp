@@ -54,7 +54,8 @@ struct Accepts : record::Observer {
 struct LastVouches : record::Observer {
   void on_attempts(std::span<const record::Attempt> attempts) override {
     for (const record::Attempt& one : attempts) {
-      if (one.purpose == can::Purpose::vote) for_each_node(one.senders, [&](NodeId node) { at[node] = one.end; });
+      if (one.purpose == can::Purpose::vote)
+        for_each_node(one.senders, [&](NodeId node) { at[node] = one.end; });
     }
   }
   std::map<NodeId, Nanos> at;
@@ -88,23 +89,27 @@ TEST(OtherPlan, AMajorityOfTheOldComputersFoundsNoGroupBesideTheNewOne) {
   }
 }
 
-// The same four nodes, with the first or the third as the only computer.
-vehicle::Vehicle one_of_two_pairs(int pair, std::string_view hardware) {
-  std::string text = fmt::format("bound = {{crashes = 0}}\nclasses = {{control = 50}}\nhardware = {{{}}}\n", hardware);
+vehicle::Vehicle four_nodes(NodeSet computers, std::string_view hardware) {
+  std::string text =
+      fmt::format("bound = {{crashes = 0}}\nclasses = {{control = 50}}\nhardware = {{{}}}\n", hardware);
   for (int node = 0; node < 4; ++node)
-    text += fmt::format("[[node]]\nname = 'n{}'\nrole = '{}'\n", node, node == 2 * pair ? "computer" : "sensor");
+    text += fmt::format("[[node]]\nname = 'n{}'\nrole = '{}'\n", node,
+                        contains(computers, node) ? "computer" : "sensor");
   return vehicle::parse_vehicle(text);
 }
 
 TEST(OtherPlan, AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut) {
-  for (const char* hardware : {"guardian = false", "guardian = false, rx_queue = 1024", "adapter = 'stock', reaction_us = 1000"}) {
+  for (const char* hardware :
+       {"guardian = false", "guardian = false, rx_queue = 1024", "adapter = 'stock', reaction_us = 1000"}) {
     for (int stall_ms = 60; stall_ms < 400; stall_ms += 37) {
       sim::Job job;
-      job.vehicle = one_of_two_pairs(0, hardware);
+      job.vehicle = four_nodes(0b101, hardware);  // so that both have disks
       job.scenario = vehicle::parse_scenario(fmt::format(R"(duration_s = 1
         fault = [{{kind = "crash", node = "n2", at_power_on = true, restart_after_ms = 200}},
-                 {{kind = "pause", node = "n0", at_ms = 50, for_ms = {}}}])", 200 + stall_ms), job.vehicle);
-      const Mixed mixed(job.vehicle, one_of_two_pairs(1, hardware), 0b1100);
+                 {{kind = "pause", node = "n0", at_ms = 50, for_ms = {}}}])",
+                                                         200 + stall_ms),
+                                             job.vehicle);
+      const Mixed mixed(four_nodes(0b1, hardware), four_nodes(0b100, hardware), 0b1100);
       LastVouches last;
       sim::Extras extras;
       extras.observers = {&last};

@@ -101,7 +101,9 @@ def sent_by(nodes, after_us, trace):
     }
 
 
-VEILED = set("objection vouch veto beat life_sign warning summary testimony stand probe print question release".split())
+VEILED = set(
+    "objection vouch veto beat life_sign warning summary testimony stand probe print question release".split()
+)
 
 
 def expect_greetings(frames, missed_founding=False):

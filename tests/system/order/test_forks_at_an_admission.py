@@ -41,9 +41,10 @@ def test_a_fork_just_before_an_admission_leaves_one_log(forks_in, computers, his
         views = history_of(tmp_path / "run", "--event", "view", "--node", others[0])
         admitted_ms = views[-1]["t"] / 1000
         assert admitted_ms > first_cut["at_ms"]
-        for _ in range(8):
-            pause = fault("pause", admitted_ms - draw.uniform(1, 2.5), node=paused, for_ms=draw.uniform(3, 6))
-            cut_ms = admitted_ms - draw.uniform(0.5, 2.5)
+        # The view is delivered only after the wait for a veto.
+        for aim_ms in [admitted_ms] * 8 + [admitted_ms - 0.8] * 12:
+            pause = fault("pause", aim_ms - draw.uniform(1, 2.5), node=paused, for_ms=draw.uniform(3, 6))
+            cut_ms = aim_ms - draw.uniform(0.5, 2.5)
             cut = fault("split", cut_ms, side=others[f:], for_ms=draw.uniform(1.5, 2.5))
             forks += forks_in(admitted_ms + 40, seed, first_cut, pause, cut) > rehearsed
     assert forks >= 10
