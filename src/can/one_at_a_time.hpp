@@ -35,14 +35,18 @@ class OneAtATime : public Controllers {
 
   // Once the stack has given all its commands. Frames wait unless their base identifiers are below `limit`.
   void hand_over(std::uint32_t limit) {
-    const auto rank = [](const std::optional<Frame>& box) {
-      return box ? std::uint64_t{box->arbitration_key()} : UINT64_MAX;
-    };
-    if (const auto best = std::ranges::min(boxes_, {}, rank); best && best->base_id() < limit) offer(*best);
+    if (const auto best = most_urgent(); best && best->base_id() < limit) offer(*best);
   }
   // It goes only if the adapter is empty.
   void offer(const Frame& frame) {
     if (!handed_) adapter_.load(0, 0, handed_.emplace(frame));
+  }
+
+  [[nodiscard]] bool is_empty() const { return !handed_; }
+  [[nodiscard]] std::optional<Frame> most_urgent() const {
+    return std::ranges::min(boxes_, {}, [](const std::optional<Frame>& box) {
+      return box ? std::uint64_t{box->arbitration_key()} : UINT64_MAX;
+    });
   }
 
  protected:
