@@ -12,4 +12,4 @@
 
 **Still open.** Two majorities that are cut off from each other as one of them founds still both run (K13). Once the cut ends, a frame of one plan is a valid frame of the other, and may be delivered before any frame shows a plan.
 
-**Test.** `OtherPlan.AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut`.
+**Test.** `OtherPlan.AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut`, and the known failure `OtherPlan.GroupsThatBeginApartStillBothRunOnceTheCutIsMended`.

@@ -1,6 +1,7 @@
 // Computers whose software was built for a vehicle with other nodes, so that even their beats have other
 // identifiers. The fault `wrong_plan` only adds a stream.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "deploy/deployment.hpp"
 #include "rehearsal.hpp"
@@ -98,27 +99,41 @@ vehicle::Vehicle four_nodes(NodeSet computers, std::string_view hardware) {
   return vehicle::parse_vehicle(text);
 }
 
+// The first two nodes have one plan, whose computer is n0. The others' is n2, which starts during that fault.
+std::map<NodeId, Nanos> last_vouches(std::string_view hardware, std::string_view fault) {
+  sim::Job job;
+  job.vehicle = four_nodes(0b101, hardware);  // so that both have disks
+  job.scenario = vehicle::parse_scenario(
+      fmt::format("duration_s = 1\nfault = [{}, {}]",
+                  "{kind = 'crash', node = 'n2', at_power_on = true, restart_after_ms = 200}", fault),
+      job.vehicle);
+  const Mixed mixed(four_nodes(0b1, hardware), four_nodes(0b100, hardware), 0b1100);
+  LastVouches last;
+  sim::Extras extras;
+  extras.observers = {&last};
+  extras.deployment = &mixed;
+  sim::run_in_memory(job, extras);
+  return last.at;
+}
+
 TEST(OtherPlan, AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut) {
   for (const char* hardware :
        {"guardian = false", "guardian = false, rx_queue = 1024", "adapter = 'stock', reaction_us = 1000"}) {
-    for (int stall_ms = 60; stall_ms < 400; stall_ms += 37) {
-      sim::Job job;
-      job.vehicle = four_nodes(0b101, hardware);  // so that both have disks
-      job.scenario = vehicle::parse_scenario(fmt::format(R"(duration_s = 1
-        fault = [{{kind = "crash", node = "n2", at_power_on = true, restart_after_ms = 200}},
-                 {{kind = "pause", node = "n0", at_ms = 50, for_ms = {}}}])",
-                                                         200 + stall_ms),
-                                             job.vehicle);
-      const Mixed mixed(four_nodes(0b1, hardware), four_nodes(0b100, hardware), 0b1100);
-      LastVouches last;
-      sim::Extras extras;
-      extras.observers = {&last};
-      extras.deployment = &mixed;
-      sim::run_in_memory(job, extras);
-      EXPECT_GT(last.at[2], 950ms) << hardware << ", " << stall_ms;
-      EXPECT_LT(last.at[0], 60ms) << hardware << ", " << stall_ms;
+    for (int stall_ms = 260; stall_ms < 600; stall_ms += 37) {
+      auto last = last_vouches(
+          hardware, fmt::format("{{kind = 'pause', node = 'n0', at_ms = 50, for_ms = {}}}", stall_ms));
+      EXPECT_GT(last[2], 950ms) << hardware << ", " << stall_ms;
+      EXPECT_LT(last[0], 60ms) << hardware << ", " << stall_ms;
     }
   }
+}
+
+// A known failure. Neither has heard the other's founding.
+TEST(OtherPlan, GroupsThatBeginApartStillBothRunOnceTheCutIsMended) {
+  auto last = last_vouches("guardian = false",
+                           "{kind = 'split', bus = 'both', side = ['n0', 'n1'], at_ms = 50, for_ms = 400}");
+  const Nanos both_ran_until = std::min(last[0], last[2]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(both_ran_until, 451ms), "both_ran_until");
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.

@@ -29,13 +29,13 @@ kestrel.run(Sender())
 """
 
 
-def test_a_punctual_message_is_not_over_its_rate_after_an_outage(kestrel, history_of, tmp_path):
+def test_a_punctual_message_is_not_over_its_rate_after_an_outage(kestrel, environment, history_of, tmp_path):
     (tmp_path / "sender.py").write_text(SENDER)
     (tmp_path / "vehicle.toml").write_text(VEHICLE.replace("sender.py", str(tmp_path / "sender.py")))
     for seed in range(1, 4):
         outage = [crash(node, 500, restart_after_ms=19_520) for node in "bc"]
         scenario = write_scenario(tmp_path, 21, *outage, seed=seed)
-        kestrel("run", tmp_path / "vehicle.toml", scenario, "--out", tmp_path / "run")
+        kestrel("run", tmp_path / "vehicle.toml", scenario, "--out", tmp_path / "run", env=environment)
         history = history_of(tmp_path / "run")
         assert sum(line["ev"] == "submit" for line in history) > 100
         assert not [line for line in history if line.get("reason") == "over_rate"]
