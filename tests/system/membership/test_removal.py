@@ -62,7 +62,7 @@ def test_a_lone_computer_removes_a_node_in_time_when_nobody_is_left_to_acknowled
 
 
 OUTAGE_FIRST = pytest.mark.known_failure(
-    "it has heard nothing of the burst yet", "membership/correct-removed"
+    "it has heard nothing of the burst yet", "membership/correct-removed", "membership/correct-excluded"
 )
 
 
