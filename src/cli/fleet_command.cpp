@@ -4,6 +4,7 @@
 
 #include "cli/fleet_on_pool.hpp"
 #include "cli/pool_arguments.hpp"
+#include "fleet/pooled/chartering.hpp"
 #include "fleet/pooled/resume.hpp"
 #include "fleet/pooled/submit.hpp"
 #include "os/output.hpp"
@@ -54,6 +55,32 @@ class FleetCommand final : public Command {
       throw vehicle::InputError("--standby needs --pool and --realtime");
     const std::shared_ptr<pool::Client> client = pool_.connect(spec.shard.value_or(shard::Shard{}));
     if (client) spec.shard.reset();
+    spec.resume = given_.resume;
+    spec.folder = given_.out;
+    spec.junit = given_.junit;
+    spec.gate = given_.gate;
+    spec.vehicles = vehicles_;
+    spec.at_once = at_once_;
+    spec.pinned = !given_.in_process && !given_.any_core;
+    spec.paced = given_.realtime;
+    if (!client) return fleet::run(with_inputs(spec));
+    bool has_job = false;
+    try {
+      return fleet::pooled::run(with_inputs(spec), client, standby_, [&] {
+        pool::Job job = pool_job_of(kinds_, pool_.send, given_.out);
+        has_job = true;
+        return job;
+      });
+    } catch (const vehicle::InputError& error) {
+      if (has_job || !fleet::pooled::is_flying_for_this_command(spec.folder, client->connection())) throw;
+      return fleet::pooled::follow(spec, client, error.what());
+    }
+  }
+
+ private:
+  using Kind = FleetKind;
+
+  fleet::Spec with_inputs(fleet::Spec spec) {
     kinds_.emplace(kEveryOther, Kind{given_, {}});
     override_files(vehicle_files_, &RunArguments::vehicle);
     override_files(scenario_files_, &RunArguments::scenario);
@@ -77,22 +104,9 @@ class FleetCommand final : public Command {
     sim::warn_if_too_large(usual.job, usual.options.keep, (vehicles_ - 1) / shards + 1,
                            std::popcount(usual.job.vehicle.computers()), given_.out);
     if (given_.resume) carry_over_each(spec.shard);
-    spec.resume = given_.resume;
-    spec.folder = given_.out;
-    spec.junit = given_.junit;
-    spec.gate = given_.gate;
-    spec.vehicles = vehicles_;
-    spec.at_once = at_once_;
-    spec.pinned = !given_.in_process && !given_.any_core;
-    spec.paced = given_.realtime;
     spec.member = [this](int item) { return member(item); };
-    if (!client) return fleet::run(spec);
-    return fleet::pooled::run(spec, client, standby_,
-                              [&] { return pool_job_of(kinds_, pool_.send, given_.out); });
+    return spec;
   }
-
- private:
-  using Kind = FleetKind;
 
   void override_files(const std::vector<std::string>& words, std::filesystem::path RunArguments::*file) {
     for (const std::string& word : words) {

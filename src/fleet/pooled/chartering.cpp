@@ -49,15 +49,26 @@ bool has_blank_logbooks(const std::filesystem::path& folder, const Charter& char
   return true;
 }
 
+std::optional<pool::Posting> posting_of(const Charter& charter, pool::Connection& connection) {
+  return pool::insist(pool::kLongestElection, [&] { return pool::Store(connection).posting(charter.job); });
+}
+
 }  // namespace
+
+bool is_flying_for_this_command(const std::filesystem::path& folder, pool::Connection& connection) {
+  const std::optional<Submitted> first = is_unfinished(folder) ? read_submitted(folder) : std::nullopt;
+  if (!first || first->command != this_command()) return false;
+  const Charter charter = read_charter(folder);
+  return pool::id_of(first->job) == charter.job &&
+         posting_of(charter, connection).value_or(pool::Posting{}).stopped.empty();
+}
 
 std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool::Connection& connection) {
   if (!is_unfinished(spec.folder)) return std::nullopt;
   Charter earlier = read_charter(spec.folder);
   complete_plan(job, earlier);
   if (pool::id_of(job) == earlier.job) return earlier;
-  const std::optional<pool::Posting> posting =
-      pool::insist(pool::kLongestElection, [&] { return pool::Store(connection).posting(earlier.job); });
+  const std::optional<pool::Posting> posting = posting_of(earlier, connection);
   const bool stopped = posting && !posting->stopped.empty();
   // After a cancellation, an edit is meant to be flown. A resume begins again only if nothing has come of it.
   if (stopped && spec.resume && !earlier.resumed.empty() && std::cmp_equal(spec.vehicles, earlier.vehicles) &&

@@ -11,4 +11,7 @@ namespace kestrel::fleet::pooled {
 int run(const Spec& spec, const std::shared_ptr<pool::Client>& client, bool standby,
         const std::function<pool::Job()>& make_job);
 
+// Follows the job that the folder has, although the inputs now have this `flaw`.
+int follow(const Spec& spec, const std::shared_ptr<pool::Client>& client, std::string_view flaw);
+
 }  // namespace kestrel::fleet::pooled

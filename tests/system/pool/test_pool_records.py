@@ -205,3 +205,13 @@ def test_a_follower_gives_out_the_lines_that_it_holds_although_keep_has_dropped_
     fleet.command.wait(0), follow.wait(0)
     assert "--keep dropped" in pool.kestrel("history", fleet.out / "vehicle-001").stderr
     assert follow.output().count('"submit"') == 160
+
+
+@pytest.mark.parametrize("file", ["gauge.py", "vehicle.toml"])
+def test_the_same_command_collects_its_fleet_although_an_input_has_gone(make_pool, tmp_path, file):
+    pool = make_pool()
+    fleet, _ = fly_unfollowed(pool, RANDOM)
+    (tmp_path / file).unlink()
+    pool.submit(*fleet.arguments, "--seed", 9, name="other").wait(2)
+    pool.submit(*fleet.arguments, name="second").wait(0)
+    assert pool.kestrel("check", fleet.out / "vehicle-001").returncode == 0
