@@ -8,4 +8,4 @@
 
 **Fix.** A view without it answers the request only if the log no longer lists that. A carrier now hears of a dismissal's view too, or it could miss a computer's readmission. That was found by reading, and has no test.
 
-**Test.** `test_a_dismissal_does_not_cost_a_joiner_its_admission`.
+**Test.** `babble-stalls-the-group-with-musters`. A sweep of crashes beside one rejoin never hit the window.

@@ -131,7 +131,8 @@ TEST(OtherPlan, AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut) {
 // A known failure. Neither has heard the other's founding.
 TEST(OtherPlan, GroupsThatBeginApartStillBothRunOnceTheCutIsMended) {
   auto last = last_vouches("guardian = false",
-                           "{kind = 'split', bus = 'both', side = ['n0', 'n1'], at_ms = 50, for_ms = 400}");
+                           "{kind = 'split', bus = 'both', side = ['n0', 'n1'], at_ms = 50, for_ms = 400},"
+                           "{kind = 'crash', node = 'n3', at_power_on = true, restart_after_ms = 200}");
   const Nanos both_ran_until = std::min(last[0], last[2]);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(both_ran_until, 451ms), "both_ran_until");
 }

@@ -1,7 +1,7 @@
 """However slow the software, a node that a view admits delivers that view, and stays."""
 
 import pytest
-from sketches import crash, fault, write_scenario
+from sketches import fault, write_scenario
 
 
 @pytest.mark.parametrize(
@@ -24,12 +24,3 @@ def test_the_first_view_of_an_era_loses_nobody(simulate, history_of, root, tmp_p
         views = {line["pos"]: line["members"] for line in history_of(tmp_path / "run", "--event", "view")}
         assert summary["group_restarts"] == 1
         assert len(views) == 2, views
-
-
-def test_a_dismissal_does_not_cost_a_joiner_its_admission(simulate, history_of, root, tmp_path):
-    """The dismissal's view comes between the request and the beat that grants it."""
-    for tenths in range(0, 150, 5):
-        faults = crash("sun-1", 20, restart_after_ms=40), crash("thruster-1", 55 + tenths / 10)
-        for seed in 1, 2:
-            simulate(root / "vehicles/kestrel-9.toml", write_scenario(tmp_path, 0.15, *faults, seed=seed))
-            assert len(history_of(tmp_path / "run", "--event", "view", "--node", "fc-a")) == 4
