@@ -12,7 +12,7 @@ hardware = {%s}
 classes = {control = 20}
 node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
         {name = "sonar"}, {name = "panel", program = ["./panel.py"]}]
-stream = [{name = "ping", sender = "sonar", class = "control", bytes = %d, period_ms = %d},
+stream = [{name = "ping", sender = "sonar", class = "control", bytes = %d, period_ms = %s},
           {name = "limit", sender = "panel", class = "control", bytes = 100, period_ms = 90, min_gap_ms = 10}]
 """
 # In its first life it sets the limit twice. In each later one it fetches, 100 ms after it has joined.
@@ -79,17 +79,20 @@ def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, k
     assert ask(FIRST_ERA, 0.6, crash("b", 10), options=["--resume"]) == without
 
 
-@pytest.mark.parametrize("off_ms", [1450, 1480])
+@pytest.mark.parametrize("off_ms", [1280, 1330])
+@pytest.mark.parametrize(
+    "trouble", [[], ['{kind = "disk_full", node = "b", at_ms = 100, for_ms = 4920}']], ids=["", "full"]
+)
 def test_an_old_disk_that_lacks_nothing_learns_that_its_entries_place_is_closed(
-    ask, kestrel, tmp_path, off_ms
+    ask, kestrel, tmp_path, off_ms, trouble
 ):
     """The power goes while `a` copies what it alone could sync. All have closed the gap after that."""
-    tail, vehicle = "replay(1000, 1 << 30)", ("", 16, 1)
+    tail, vehicle = "replay(2500, 1 << 30)", ("", 8, 0.4)
     faults = [f'{{kind = "sync_fail", node = "{node}", at_ms = 100, for_ms = 1005}}' for node in "bc"]
     faults += [crash(node, 1100, ", restart_after_ms = 10") for node in "bc"]
     faults += [crash(node, off_ms) for node in ("a", "b", "c", "sonar", "panel")]
     ask(tail, off_ms / 1000 + 0.02, *faults, vehicle=vehicle)
-    assert 1000 in {json.loads(line)["pos"] for line in kestrel("log", tmp_path / "run").stdout.splitlines()}
+    assert 2500 in {json.loads(line)["pos"] for line in kestrel("log", tmp_path / "run").stdout.splitlines()}
     disk = tmp_path / "run/disks/node-00"
     disk.rename(tmp_path / "shelf")
     without = ask(tail, 1, options=["--resume"], vehicle=vehicle)
@@ -97,7 +100,16 @@ def test_an_old_disk_that_lacks_nothing_learns_that_its_entries_place_is_closed(
     shutil.rmtree(disk)
     (tmp_path / "shelf").rename(disk)
     swap = ', restart_after_ms = 50, disk = "empty"'
-    ask(tail, 9, crash("b", 1500, swap), crash("c", 5000, swap), options=["--resume"], vehicle=vehicle)
+    # A replay would survey the disks, and so tell the old one.
+    ask(
+        "now_ns",
+        9,
+        *trouble,
+        crash("c", 1500, swap),
+        crash("b", 5000, swap),
+        options=["--resume"],
+        vehicle=vehicle,
+    )
     assert ask(tail, 1, options=["--resume"], vehicle=vehicle) == without
 
 

@@ -10,13 +10,19 @@ namespace kestrel::protocol::core {
 
 class Scrubber {
  public:
-  // It needs no timer, since a computer wakes for every beat or hello.
-  void poll(const Context& context) {
-    if (context.now < stepped_at_ + kStep) return;
-    const Nanos passed = std::min(context.now - std::exchange(stepped_at_, context.now), kRecovery);
+  explicit Scrubber(const Context& context) : context_(context) {
     const can::Framing framing = context.plan.framing;
     const Nanos frame = framing.least_bits(framing.max_bytes) * context.timing.bit;
-    context.ports.store->scrub_on(kHaste * (framing.max_bytes + kBlockBytes) * passed / frame);
+    step_bytes_ = static_cast<std::size_t>(kHaste * (framing.max_bytes + kBlockBytes) * kStep / frame);
+  }
+
+  // It needs no timer, since a computer wakes for every beat or hello.
+  void poll() {
+    if (context_.now < due_at_) return;
+    std::size_t bytes = 0;
+    for (due_at_ = std::max(due_at_, context_.now - kRecovery); due_at_ <= context_.now; due_at_ += kStep)
+      bytes += step_bytes_;
+    context_.ports.store->scrub_on(bytes);
   }
 
  private:
@@ -25,7 +31,9 @@ class Scrubber {
   // That an entry may add to its own bytes on a disk, if it is synced by itself.
   static constexpr int kBlockBytes = 44;
 
-  Nanos stepped_at_ = kLongAgo;
+  const Context& context_;
+  std::size_t step_bytes_;
+  Nanos due_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core
