@@ -51,3 +51,15 @@ The rest of the table above was kept because each cures a trace, or a test, and 
 
 **Wrong guesses.** No gain came from asks that correct the others' tables, a server that ignores a flapping asker, salting every repeated ask, longer resumed pages, shorter timeouts,
 a new disk that gropes for a server on an idle bus, or one that puts off its own rejoin. Forbidding a follower to ask for what it had missed lost far more beside cuts.
+
+## Results on fresh plans
+
+No choice was made on these. They were taken before the veto's waits went in.
+
+| plans | how many | lose data inside the limits | late rejoins | needless restarts |
+| --- | --- | --- | --- | --- |
+| `paced.py`, from seed 20000 | 1,003 | 48, and 4,631 messages | 4 | 2 |
+| `swaps.py`, from seed 910000 | 1,009 | 0. Past the limits 22 do, all of them `tight`. | | |
+
+That is 4.8% of the first kind, against 11.3% for 0.6.0 and 4.3% for the trial on their own seeds. So the changes to the steering only won back what letting rejoins through had cost.
+The 440 plans above had suggested more, because the changes were chosen on them. Of 1,500 campaign seeds from 700000, 16 fail, against 12 before and 27 for the trial. None loses data or gives a wrong answer.

@@ -73,11 +73,19 @@ def is_under(pin: dict[str, Any], ceiling: dict[str, Any] | None) -> bool:
     return all(time <= ceiling["worst_us"].get(name, 0) for name, time in pin["worst_us"].items())
 
 
-def differences(kind: str, found: dict[str, Failures]) -> str:
+def exceeded(check: str, ceiling: dict[str, Any], over: dict[str, int]) -> dict[str, Any]:
+    """With the figures that an `over_ceiling` mark states: times, and breaches by promise."""
+    times = {name: over.get(name, most) for name, most in ceiling["worst_us"].items()}
+    return {"breaches": over.get(check.partition("/")[0], ceiling["breaches"]), "worst_us": times}
+
+
+def differences(kind: str, found: dict[str, Failures], over: dict[str, int] | None = None) -> str:
     """What is new, worse or cured among these inputs of one kind."""
     known, text = load(), ""
     for name, failures in found.items():
-        listed = known.get(f"{kind}.{name}", {})
+        listed = {
+            check: exceeded(check, one, over or {}) for check, one in known.get(f"{kind}.{name}", {}).items()
+        }
         for check in sorted(failures | listed):
             if check in failures and is_under(failures[check], listed.get(check)):
                 continue

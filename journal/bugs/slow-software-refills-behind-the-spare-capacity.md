@@ -15,4 +15,6 @@ The checker follows the promise, which lowers the spare capacity for slow softwa
 
 **Still open.** Only a spare capacity that depends on `reaction_us` could close the gap. Wait for `to_refill` to be 0 before you replace the next disk.
 
+`slow-software-at-the-limit` had been given a seed with which it accepts nothing. It and `slow-software-beside-rinses` now have four seeds that lost data in 0.6.0, and keep it. Each must accept messages.
+
 **Tests.** `slow-software-short-refill` and `slow-software-at-the-limit`.

@@ -65,12 +65,7 @@ def pytest_runtest_makereport(item, call):
     if hasattr(report, "wasxfail") and not (call.excinfo and call.excinfo.errisinstance(KnownBreach)):
         fail(NO_XFAIL)
     elif report.when == "call" and not report.failed:
-        differences = "".join(item.stash.get(DIFFERENCES, []))
-        if over := item.get_closest_marker("over_ceiling"):
-            report.outcome, report.wasxfail = "skipped", over.args[0]
-            if "found:" not in differences:
-                fail("It is under its ceilings again, so remove the mark.")
-        elif differences:
+        if differences := "".join(item.stash.get(DIFFERENCES, [])):
             fail(f"{known_failures.NOT_AS_KNOWN}\n{differences}")
         elif report.passed and (listed := item.stash.get(LISTED, [])):
             report.outcome, report.wasxfail = "skipped", ", ".join(listed)
@@ -87,7 +82,10 @@ def expect_known(request):
         for name, failures in named.items():
             assert not known_failures.unlistable(failures), f"{name}: {failures}"
         request.node.user_properties.append(("failures", json.dumps(named)))
-        differences.append(known_failures.differences(kind, found))
+        over = request.node.get_closest_marker("over_ceiling")
+        differences.append(known_failures.differences(kind, found, over.kwargs if over else {}))
+        if over and not known_failures.differences(kind, found):
+            differences.append("It is under its ceilings again, so remove the mark.\n")
         listed.extend(f"{name} {check}" for name, failures in named.items() for check in failures)
 
     return expect

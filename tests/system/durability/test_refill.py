@@ -148,7 +148,11 @@ def prompt_station(folder, load):
 
 
 @pytest.mark.parametrize(
-    "seed", [pytest.param(1, marks=pytest.mark.over_ceiling("a prompt message waits out a yield")), 4]
+    "seed",
+    [
+        pytest.param(1, marks=pytest.mark.over_ceiling(timeliness=480, recovery=3, control=402_000)),
+        pytest.param(4, marks=pytest.mark.over_ceiling(recovery=2)),
+    ],
 )
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
@@ -162,7 +166,7 @@ def test_a_vehicle_with_less_of_such_messages_refills_in_time(swap_in_turn, tmp_
     swap_in_turn(prompt_station(tmp_path, load), seed)
 
 
-@pytest.mark.over_ceiling("23 messages are late at the start, where the ceiling is 20")
+@pytest.mark.over_ceiling(timeliness=23)
 def test_a_vehicle_of_only_urgent_and_prompt_messages_fits_at_full_load(simulate, tmp_path):
     simulate(prompt_station(tmp_path, 0.645), "--duration", 1)
 
@@ -233,7 +237,6 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, tmp_path):
     assert failures_after(kestrel, tmp_path, scenario) == {}
 
 
-@pytest.mark.over_ceiling("telemetry yields for 204 ms, where the ceiling is 197")
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, expect_known, tmp_path):
     """No bus could copy it in the 200 ms within which dh-a must rejoin."""
     scenario = """duration_s = 1.8

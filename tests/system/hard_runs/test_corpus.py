@@ -93,7 +93,7 @@ KNOWN_LOSS = pytest.mark.known_failure("the next disk is lost before the refill 
 
 
 def marks_of(entry):
-    over = [pytest.mark.over_ceiling(entry["over_ceiling"])] if "over_ceiling" in entry else []
+    over = [pytest.mark.over_ceiling(**entry["over_ceiling"])] if "over_ceiling" in entry else []
     return [KNOWN_LOSS] if "known_loss" in entry else over
 
 

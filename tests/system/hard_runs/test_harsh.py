@@ -7,16 +7,10 @@ from inputs import TESTS
 SCENARIOS = {path.stem: path for path in sorted(TESTS.glob("harsh/*/*.toml")) if path.stem != "vehicle"}
 # These once broke a promise too.
 OTHER_SEEDS = {"stalled-leaders": range(2, 13), "moving-cut": (13, 20)}
-MARKS = {("short-cuts", 1): pytest.mark.over_ceiling("about one seed in nine restarts the group needlessly")}
 
 
 @pytest.mark.parametrize(
-    "name, seed",
-    [
-        pytest.param(n, seed, marks=MARKS.get((n, seed), ()))
-        for n in SCENARIOS
-        for seed in (1, *OTHER_SEEDS.get(n, ()))
-    ],
+    "name, seed", [(n, seed) for n in SCENARIOS for seed in (1, *OTHER_SEEDS.get(n, ()))]
 )
 def test_every_promise_holds(simulate, expect_known, tmp_path, name, seed):
     scenario = SCENARIOS[name]
