@@ -26,4 +26,5 @@ in docs/proving.md fall by one, since the 60 bit times that three computers wait
 - **Every round must wait.** One without data has nothing to veto. Making it wait moved time 0 away from the clocks' origin.
 - **A generous wait costs nothing.** 0.53 ms after each veto made a 46-node vehicle miss its 2 ms deadline after each short cut. A veto now avoids the mailbox that is contending, and
   readers wait for a second veto only from a node that owes one.
+- **Every veto answers a vouch or the objection.** A quiet member may sleep until the first veto. Once disputes ended sooner, the young log's check failed again, so that veto now prolongs the wait.
 - **An objection for each computer that differs.** Not built: a computer with another log objects to the others' vouches anyway, so letting any objection stop everyone costs next to nothing.
