@@ -4,7 +4,8 @@ import re
 
 
 def test_the_readme_is_short(root):
-    assert len((root / "README.md").read_text().split()) < 900
+    """Its known issues must be complete, however many they are."""
+    assert len((root / "README.md").read_text().partition("## Known issues")[0].split()) < 650
 
 
 def test_the_index_lists_every_page(root):
