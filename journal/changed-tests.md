@@ -406,3 +406,76 @@ A tester (a model that wrote none of these changes) has ruled on them. The burst
 The two pins that an earlier ruling calls undone are therefore back.
 
 `test_a_rinse_that_a_babble_has_reordered…` has lost its aim, and no other delay or seed that we tried restores it. Its time limit still binds, but the check that a rinse was held is now a known failure. That is gentler, and has had no second reader.
+
+## A second reading of 0.7.0
+
+The reader is a model that made none of these changes. It read the diffs of `tests/` and `src/verify/` from eebc6c1a (0.6.0) to d83fe8fe.
+It ran only what is marked "Run". Other figures are the authors' or the pins'.
+
+No fault test of 0.6.0 was given an easier seed, timing or workload. But tests that passed have become expected failures, one of them a loss of data,
+and four ceilings are raised under another name. Most of the debts that the audit of 0.6.0 found are unpaid.
+
+### Tests that changed
+
+| test | change | ruling |
+| --- | --- | --- |
+| `test_an_old_disk_is_refilled_although…` | It passed. It is now an expected loss of 1,562 accepted messages, past the limit. | **Gentler, and a regression.** It passed by its seed before, but a test that kept its data no longer does. |
+| The mark `over_ceiling` | Four runs may exceed their ceilings, up to figures in the mark. | **Gentler: these are raised ceilings.** In `…refills_in_time-1`, `control` goes from 31 to 402 ms and the breaches from 350 to 480. The mark first allowed any figure and any listable check, which was mended after this reading. |
+| `test_slow_swaps_beside_only_urgent_and_prompt_messages`; "in turn, as a sensor flaps" | They passed, and are known failures. | **Gentler.** Neither has a ceiling on its refusals or its rejoin. |
+| New pins: `corrupt-status-makes-a-second-leader` and its three turns, `case.slow-restart`, `harsh.short-cuts-1`, `…with_less_of_such_messages…-2-0-6` | They passed. | **Gentler.** They allow 14 ms for attitude, a removal of 66 ms and two needless restarts. The first is not traced. Fixes for data or right answers moved them, and the inputs are unchanged, so they may stand as open bugs. |
+| New pin `case.swaps-slow-bus` | One refusal. | A gain, since it lost data before. |
+| `test_disks_replaced_in_turn_at_the_limit…`, `OUTAGE_FIRST`, `…attitude_deadline_with_slow_replies`, "at the last moment, as a sensor flaps" | Each known failure may fail another check. | **Gentler.** The last now allows a healthy node's removal, though no longer a hole. |
+| `…other_submits_take_at_most_7000_instructions_with_life_signs` | A known failure, under 8,000. | **Gentler.** No vehicle now keeps that limit for these submits. |
+| A sensor's memory | Flash goes from 64,000 to 68,000 bytes, and two limits on RAM rise by 1 kB. | **Gentler.** They are costs, and no fault tests. |
+| `slow-software-at-the-limit`, `slow-software-beside-rinses` | Seeds 45, 113, 235 and 128 replace two that accepted nothing. | Stricter. Run: 0.6.0 loses data on the first input with all four. |
+| Six `known_loss` marks, three of `PAST_THE_LIMIT`, five inputs' pins, and the mark of `test_random_faults_on_random_stock_vehicles` | Removed. | Stricter. Some pass by their timing, since fresh plans of the same kind still lose data. The last passes beside a change of the checker. |
+| `case.attitude-beside-a-noisy-bus` | 5.1 to 2.2 ms. | Stricter. |
+| `test_a_refill_of_last_copies…` | Split, and the old body keeps its mark. | Stricter. |
+| `test_a_fork_just_before_an_admission…` | Twelve more draws in each round, aimed earlier. | As strict. Every run is judged, and as many forks must strike. |
+| `test_the_adversary_stays_under_the_analysis` | With no crashes, a sensor sends the computers' streams. | Narrower, and right: their bound was unsound and is withdrawn. |
+| `Watching.SnapshotsAndHellosAreRarer…` | Hellos wait four periods, for two. | As exact. It follows the design, at a cost to restarts. |
+| `test_the_log_does_not_depend…`; `VEILED`; more releases, ages and C++ standards | Status 2 for 0; longer lists. | As strict or stricter. |
+| `forge_entry`; `test_local_disks_that_were_copied…` | They get past the new labels. | As strict. The labels would otherwise hide the checks that they test. |
+| `clock_test`, the pool's and FMUs' helpers, four mutants | They follow the code. | As strict, but `nobody-waits-for-a-veto` is a coarser bug than the one that it replaces. |
+| `test_a_dismissal_does_not_cost_a_joiner_its_admission` | New, and deleted since it never met a dismissal. | The test was wrong, but nothing replaced it. **The fix 80b9b743 has no test of its own.** |
+
+### What the checker newly grants
+
+| where | what | do the promises grant it? |
+| --- | --- | --- |
+| `Refill::take_unrecorded` | After a record breaks off, entries past its end count as accepted and a disk fault as injected, if more than 50 ms of traffic is on f disks or fewer. | **No.** Scarcity needs an accepted message and an injected disk fault, and this infers both from the product's own disks. A backup's disks are fairly called old. But a mere kill earns the excuse too, if a bug has let most disks fall behind, or on stock adapters, where an accept may take 200 ms. `disk_faults_` then stays set. It excuses only the times of unprotected classes, and is listed as a known issue. |
+| `Situation::reckon_bus_off` | Parts that 0.6.0 recorded keep the estimate of a bus-off. | **No,** but those records hold nothing better, and no new run uses it. |
+| `driven_off` | A stock adapter that really went bus-off is not correct, if faults were beyond the bound. | Yes. |
+| `CheckContext::lacks_lines_for` | Where one flatsat node's history is missing, all but eleven checks are off. | **Not so widely.** They are off for every node, and to the run's end if the last life is missing. The verdict does name the stretch as not judged. |
+| `Durability::first_promised` | After a kill, retention is reckoned from the disks' own date, rounded up. | Yes, since the user set the limit. It does trust the product's date. |
+| `was_protected` | Each part is judged by the `protect` that it ran with. | Yes. |
+| `Leavers::on_outcome` | A leaving gateway need not refuse its devices' readings. | **Not by the letter:** a leaver refuses new messages at once. It keeps readings that were lost before. |
+| `switch_off` | A flatsat's node that a signal stops is not held to a leaver's duties. | Yes. Nobody asked it to leave. |
+| `Gateways` | A leaver's readings may be 500 ms late or too close, and a relieved gateway may submit what it heard before. | The promises say nothing of gateways. A leaver owed nothing before, and three new checks make the whole stricter. |
+| A capture's longest silence | Two beats on stock adapters. | Stricter. So are `SpareCapacity`, `Rates`, `BusWindow::forget` and the protection of an admitted node. |
+
+### The audit of 0.6.0
+
+| what had to be undone | ruling |
+| --- | --- |
+| Three tests that 0.5.0 passed became losses of data | **Two of three.** "At the last moment, as a sensor flaps" still loses 246 messages. |
+| Four inputs got `known_loss` | **Two of four.** Both `slow-start` inputs still lose data, now judged past the limit. |
+| The deleted tests of abstainers and blank disks | Undone. Such tests are back, with their fixes and mutants. |
+| Every ceiling rose by a tenth | **Not undone.** `HEADROOM` is 1.1, and no ceiling went back to its figure in 0.5.0. |
+| `…refills_in_time-4`, 31 to 460 ms | **Not undone, and worse.** Seed 1 has joined it. |
+| `campaign.seed-109` and `-129` | **Not undone.** |
+| `swaps-rebooting-computer`, `inquiries-starve-the-refill`, `swaps-new-disk-flaps-slowly` | **Two of three.** The last is over its ceiling. |
+| `slow-restart`'s three turns, and `list-that-is-never-sent-turn-1` | **Two of four.** Turns 1 and 2 pass, but `case.slow-restart` now fails, so that is chance. |
+| Seven ceilings that rose by more than a tenth | **Not undone.** Two are now exceeded. |
+| Refusals in slow swaps, excused and not pinned | **Not undone.** Only the new `test_three_unhurried_swaps…` has a ceiling. |
+| The rinse that a babble has reordered | **Not undone.** It still misses its aim, and its mark hides a wrong test. |
+| `test_a_standby_takes_over_without_starting_again` | Undone. |
+| 7,000 instructions, on another workload | **Not undone, and worse.** That workload fails too. The test with musters still has no ceiling. |
+| `known_loss` of any size; `LISTABLE` | Undone for the corpus. The expected losses of `test_refill_pace.py` still assert no size or side of the limit. |
+| The estimate of a bus-off | Undone for new records. |
+| Provoked overhead came off the spare capacity | Undone. The checker now takes the published share from the planner, so it is no second opinion on that figure. |
+| The slow-software inputs accepted nothing | Undone. |
+| Three known losses were past the limit | Two pass. **`short-refill-at-the-limit` was not aimed again,** but says so. `test_swaps_at_the_promised_pace…` shows losses inside the limits. |
+| The test of clocks in a refill | Undone. |
+| `test_an_old_disk_is_refilled_although…` needed more seeds | **Not done.** It now fails on its own. |
+| Known issues named three tests without a mark | Corrected, by this reader. So is K16's citation. |

@@ -11,4 +11,4 @@ One cause with a wider margin is cured ([jitter-wraps-claim-late-not-flagged](ji
 bits in frames of buses that are too full already. The cure is to deliver sooner, and `analyze` counts the margin. Of the nine listed inputs that show it, eight
 also miss deadlines, and eight are in a refill.
 
-**Test.** The `flagged-late` lines of `tests/known_failures.toml`, such as `case.disk-refill-48`.
+**Test.** The `flagged-late` lines of `tests/known_failures.toml`.

@@ -31,10 +31,10 @@ def slots_of(kestrel):
 def frames_of(kestrel, tmp_path):
     """frames_of(VEHICLE, SECONDS, FAULTS...) gives what went over bus a after the first view."""
 
-    def run(vehicle, duration_s, *faults):
+    def run(vehicle, duration_s, *faults, status=0):
         scenario = write_scenario(tmp_path, duration_s, *faults)
         trace = kestrel(
-            "run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "traced"
+            "run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "traced", status=status
         ).stdout
         rows = [line.split() for line in trace.splitlines() if " a " in line and "#" in line]
         frames = [Frame(float(row[0]) / 1000, *row[3:6]) for row in rows]
@@ -183,3 +183,24 @@ def test_short_cuts_change_no_history(kestrel, nine, tmp_path):
         kestrel("run", nine, scenario, *options, "--out", tmp_path / str(number))
         histories.add("".join(sorted(kestrel("history", tmp_path / str(number)).stdout.splitlines())))
     assert len(histories) == 1
+
+
+@pytest.mark.known_failure("a cable that lacks over f members is taken for cut", "membership/removal-time")
+def test_one_bad_cable_keeps_no_dead_node_in_the_view(kestrel, simulate, frames_of, slots_of, nine, tmp_path):
+    """Two nodes die just after a third has rebooted, and flips on bus b answer for all three."""
+    nodes = {slot: node for node, slot in slots_of(nine).items()}
+    died_ms = [frame for frame in frames_of(nine, 0.1) if frame.kind == "muster"][5].start_ms // 1 + 4
+    now_ms = died_ms - 2
+    faults = [crash(nodes[0], died_ms), crash(nodes[1], died_ms), crash(nodes[2], now_ms, restart_after_ms=1)]
+    while musters := [
+        frame
+        for frame in frames_of(nine, (died_ms + 19) / 1000, *faults, status=None)
+        if frame.kind == "muster" and frame.start_ms > now_ms
+    ]:
+        now_ms, bits = musters[0].start_ms, len(kestrel("frame", musters[0].text).stdout.strip())
+        silent = [slot for slot in range(3) if faults[slot]["at_ms"] < now_ms]
+        faults += [fault("flip", now_ms - 0.001, bus="b", bit=bits + 4 + slot) for slot in silent]
+    summary = simulate(nine, write_scenario(tmp_path, (died_ms + 70) / 1000, *faults), judged=False)
+    assert summary["omissions"] > 0 and summary["share_within_bound"] == 1
+    with known_breach():
+        assert summary["violations"] == 0

@@ -1,0 +1,62 @@
+"""Shrunk runs from campaigns, each of which shows a row of docs/known-issues.md. They are in tests/open_bugs.
+
+Any change on the wire can spare one run by chance, so each is also tried with other seeds and later faults.
+"""
+
+import tomllib
+
+import pytest
+from breaches import failures_in
+from cases import to_toml
+from inputs import TESTS
+from known import HELD_UP, known_breach
+
+TRIES, SHIFT_MS = 40, 0.137
+LATE = *HELD_UP, "recovery/deadline", "recovery/flagged-late", "recovery/refused"
+PUT_OUT = "membership/correct-excluded", "membership/correct-removed"
+RESTART = "order/needless-restart", "no_silent_failure/needless-unknown"
+REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "timeliness/accept-time"
+# The checks that show each bug, and those that may fail beside them.
+BUGS = {
+    "blank-and-missing-delay-a-restart": ([REJOIN], []),
+    "faults-on-a-nearly-full-bus": (LATE, []),
+    "fd-plan-does-not-fit": (LATE, []),
+    "noise-restarts-the-group": (RESTART, [REJOIN]),
+    "noise-starves-a-rejoin": ([REJOIN], []),
+    "removal-after-a-mended-cut": ([REMOVAL], []),
+    "removal-behind-a-carry": ([REMOVAL], []),
+    "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
+    "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
+    "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
+    "stock-cut-under-a-babbler": (PUT_OUT, []),
+    "stock-refill-beside-a-failing-disk": (HELD_UP, []),
+    "stock-refill-is-late": (["recovery/refill-time"], []),
+    "stock-start-of-a-large-vehicle": (HELD_UP, []),
+    "voter-fails-during-a-rejoin": ([REJOIN], []),
+    "wrong-plan-claims-a-cable": (PUT_OUT, []),
+}
+
+
+def marked(name):
+    signs, others = BUGS[name]
+    return pytest.param(name, marks=pytest.mark.known_failure(name, *signs, *others))
+
+
+@pytest.mark.parametrize("name", [marked(folder.name) for folder in sorted((TESTS / "open_bugs").iterdir())])
+def test_no_seed_or_instant_shows_the_bug(simulate, tmp_path, name):
+    folder, file = TESTS / "open_bugs" / name, tmp_path / "scenario.toml"
+    scenario = tomllib.loads((folder / "scenario.toml").read_text())
+    for _ in range(TRIES):
+        file.write_text(to_toml(scenario))
+        simulate(folder / "vehicle.toml", file, judged=False)
+        shown = failures_in(tmp_path / "run").keys() & set(BUGS[name][0])
+        with known_breach():
+            assert not shown
+        scenario["seed"] += 1
+        for fault in scenario.get("fault", []):
+            if "at_ms" in fault:
+                fault["at_ms"] = round(fault["at_ms"] + SHIFT_MS, 6)
+
+
+def test_the_campaign_of_the_flatsats_walkthrough_meets_none(kestrel, root, tmp_path):
+    kestrel("campaign", root / "examples/flatsat/vehicle.toml", "--seeds", 20, "--jobs", 1, "--out", tmp_path)

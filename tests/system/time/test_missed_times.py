@@ -1,0 +1,70 @@
+"""Promised times that a few plain faults still break. docs/known-issues.md has a row for each."""
+
+import pytest
+from known import HELD_UP, known_breach
+from sketches import crash, fault, stream, write_scenario, write_vehicle
+
+COMPUTERS = ["a", "b", "c"]
+
+
+@pytest.mark.known_failure("the returning disk must first copy the backlog", "timeliness/accept-time")
+def test_accepts_are_in_time_when_a_computer_returns_beside_a_full_disk(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["gyro"], stream("rate", "gyro", 2))
+    for away_ms in 150, 200, 400:
+        faults = crash("c", 112, restart_after_ms=away_ms), fault("disk_full", 113, node="b")
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.8, *faults), judged=False)
+        assert summary["views"] == 3
+        with known_breach():
+            assert summary["violations"] == 0
+
+
+@pytest.mark.known_failure("a snapshot grows with the streams", "recovery/rejoin-time")
+def test_a_node_rejoins_in_time_on_a_slow_bus_with_2000_streams(simulate, tmp_path):
+    sensors = ["d", "e", "f"]
+    streams = [
+        stream(f"s{n}", (COMPUTERS + sensors)[n % 6], 200_000, "slow", bytes=64, offset_ms=100 * n)
+        for n in range(2000)
+    ]
+    vehicle = write_vehicle(
+        tmp_path, COMPUTERS, sensors, *streams, head="bitrate = 125_000", bound="removal_ms = 160"
+    )
+    vehicle.write_text(vehicle.read_text().replace("control = 10\nslow = 200", "slow = 1000"))
+    scenario = write_scenario(tmp_path, 2, crash("f", 1000, restart_after_ms=300))
+    summary = simulate(vehicle, scenario, judged=False)
+    assert summary["views"] == 3
+    with known_breach():
+        assert summary["violations"] == 0
+
+
+@pytest.mark.known_failure("classes yield to a refill that the spare capacity would have finished in time")
+def test_three_unhurried_swaps_cost_no_refusal(simulate, six, tmp_path):
+    swaps = [
+        crash(f"fc-{name}", 1000 + 1450 * n, restart_after_ms=100, disk="empty")
+        for n, name in enumerate("abc")
+    ]
+    summary = simulate(six, write_scenario(tmp_path, 4.1, *swaps), judged=False)
+    assert summary["marks"]["refill"] > 0 and summary["refused"] < 2000
+    with known_breach():
+        assert summary["refused"] == 0
+
+
+@pytest.mark.known_failure("the group must repair its log first", *HELD_UP)
+def test_a_short_babble_beside_two_failed_computers_costs_no_deadline(simulate, root):
+    scenario = root / "experiments/worst-attitude/short-babble.toml"
+    summary = simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
+    with known_breach():
+        assert summary["violations"] == 0
+
+
+@pytest.mark.known_failure("a destroyed vouch delays the first view, and not the clocks")
+def test_a_long_burst_on_the_first_view_costs_no_release(kestrel, history_of, root, tmp_path):
+    out = tmp_path / "run"
+    run = "run", root / "vehicles/kestrel-9.toml", "--duration", 0.006, "--in-process", "--out", out
+    boot = kestrel(*run, "--trace").stdout.split("vehicle time 0 is")[0]
+    frames = sum(" a " in line for line in boot.splitlines())
+    for skip in range(frames - 9, frames):
+        burst = {"kind": "burst", "frames": 12, "bus": "both", "at_power_on": True, "skip": skip}
+        kestrel(*run, write_scenario(tmp_path, 0.006, burst))
+        first, *_ = history_of(out, "--stream", "imu-a.rate", "--event", "submit")
+        with known_breach():
+            assert first["t"] <= 100
