@@ -9,6 +9,8 @@
 **Fix.** Each reply keeps the account open, so the debt grows at any pace. And a server that owes a refill of which the budget knows nothing begins no further reply until a frame of it has gone.
 Scaling the lapse by the adapter's pace would not have helped once a pause had let it run out.
 
+Three programs that replayed at once could still make a short refill late, so on slow adapters fetches now begin with no credit.
+
 **Cost.** Fetches that go on after a refill has ended wait once, for 100,000 bit times.
 
 **Test.** `test_replays_without_end_do_not_stop_a_refill_on_stock_adapters`.
