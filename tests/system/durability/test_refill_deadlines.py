@@ -19,6 +19,7 @@ def simulate(kestrel, failures_of, tmp_path):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
         failed = failures_of(result, tmp_path / "run")
         assert all(check.startswith("timeliness/") for check in failed), failed
+        assert not judged or all(pin["breaches"] <= 170 for pin in failed.values()), failed
         with known_breach():
             assert not (judged and failed), result.stdout
         return summary_of(tmp_path / "run")

@@ -1,6 +1,7 @@
 """Whatever else takes the channel, disks that are replaced as slowly as Durability asks lose nothing."""
 
 import json
+import re
 import sys
 
 import pytest
@@ -101,6 +102,7 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
     times = summary["max_latency_within_bound_us"]
     assert {name for name, us in times.items() if us > summary["latency_us"][name]["deadline"]} <= {"bulk"}
     lost = losses(summary)
+    assert all(int(more) < 250 for what in lost for more in re.findall(r"at (\d+) more", what))
     with known_breach():
         assert lost == []
         assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}
@@ -266,7 +268,7 @@ def test_an_old_disk_is_refilled_although_the_first_computer_never_stays_for_a_c
 ):
     old = {"kind": "crash", "node": "dh-b", "at_ms": 600, "restart_after_ms": 20, "disk": "old"}
     others = {"kind": "power_cycle", "at_ms": 3000, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[:4]}
-    fly(nine, [*flapping("fc-a", 70), old, others])
+    assert fly(nine, [*flapping("fc-a", 70), old, others])["passed_limit"]
     log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
     assert [line["pos"] for line in log[:2000]] == list(range(2000))
     with known_breach():
