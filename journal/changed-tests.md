@@ -409,7 +409,7 @@ The two pins that an earlier ruling calls undone are therefore back.
 
 ## A second reading of 0.7.0
 
-The reader is a model that made none of these changes. It read the diffs of `tests/` and `src/verify/` from eebc6c1a (0.6.0) to d83fe8fe.
+The reader is a model that made none of these changes. It read the diffs of `tests/` and `src/verify/` from eebc6c1a (0.6.0) to fd1bf51a.
 It ran only what is marked "Run". Other figures are the authors' or the pins'.
 
 No fault test of 0.6.0 was given an easier seed, timing or workload. But tests that passed have become expected failures, one of them a loss of data,
@@ -421,7 +421,7 @@ and four ceilings are raised under another name. Most of the debts that the audi
 | --- | --- | --- |
 | `test_an_old_disk_is_refilled_although…` | It passed. It is now an expected loss of 1,562 accepted messages, past the limit. | **Gentler, and a regression.** It passed by its seed before, but a test that kept its data no longer does. |
 | The mark `over_ceiling` | Four runs may exceed their ceilings, up to figures in the mark. | **Gentler: these are raised ceilings.** In `…refills_in_time-1`, `control` goes from 31 to 402 ms and the breaches from 350 to 480. The mark first allowed any figure and any listable check, which was mended after this reading. |
-| `test_slow_swaps_beside_only_urgent_and_prompt_messages`; "in turn, as a sensor flaps" | They passed, and are known failures. | **Gentler.** Neither has a ceiling on its refusals or its rejoin. |
+| `test_slow_swaps_beside_only_urgent_and_prompt_messages`; "in turn, as a sensor flaps" | They passed, and are known failures. | **Gentler.** The first was given a ceiling of 170 breaches after this reading. The second has none on its rejoin. |
 | New pins: `corrupt-status-makes-a-second-leader` and its three turns, `case.slow-restart`, `harsh.short-cuts-1`, `…with_less_of_such_messages…-2-0-6` | They passed. | **Gentler.** They allow 14 ms for attitude, a removal of 66 ms and two needless restarts. The first is not traced. Fixes for data or right answers moved them, and the inputs are unchanged, so they may stand as open bugs. |
 | New pin `case.swaps-slow-bus` | One refusal. | A gain, since it lost data before. |
 | `test_disks_replaced_in_turn_at_the_limit…`, `OUTAGE_FIRST`, `…attitude_deadline_with_slow_replies`, "at the last moment, as a sensor flaps" | Each known failure may fail another check. | **Gentler.** The last now allows a healthy node's removal, though no longer a hole. |
@@ -434,7 +434,9 @@ and four ceilings are raised under another name. Most of the debts that the audi
 | `test_a_fork_just_before_an_admission…` | Twelve more draws in each round, aimed earlier. | As strict. Every run is judged, and as many forks must strike. |
 | `test_the_adversary_stays_under_the_analysis` | With no crashes, a sensor sends the computers' streams. | Narrower, and right: their bound was unsound and is withdrawn. |
 | `Watching.SnapshotsAndHellosAreRarer…` | Hellos wait four periods, for two. | As exact. It follows the design, at a cost to restarts. |
-| `test_the_log_does_not_depend…`; `VEILED`; more releases, ages and C++ standards | Status 2 for 0; longer lists. | As strict or stricter. |
+| `test_the_log_does_not_depend…`; more releases, ages and C++ standards | Status 2 for 0; longer lists. | As strict or stricter. |
+| `VEILED` | A node with another plan may also send objections and vetoes. | As strict. Each must still be veiled. |
+| `test_the_readme_is_short` | 650 words before the known issues, for 900 in all. | Gentler, and right: that list must be whole. |
 | `forge_entry`; `test_local_disks_that_were_copied…` | They get past the new labels. | As strict. The labels would otherwise hide the checks that they test. |
 | `clock_test`, the pool's and FMUs' helpers, four mutants | They follow the code. | As strict, but `nobody-waits-for-a-veto` is a coarser bug than the one that it replaces. |
 | `test_a_dismissal_does_not_cost_a_joiner_its_admission` | New, and deleted since it never met a dismissal. | The test was wrong, but nothing replaced it. **The fix 80b9b743 has no test of its own.** |
@@ -470,8 +472,8 @@ and four ceilings are raised under another name. Most of the debts that the audi
 | Refusals in slow swaps, excused and not pinned | **Not undone.** Only the new `test_three_unhurried_swaps…` has a ceiling. |
 | The rinse that a babble has reordered | **Not undone.** It still misses its aim, and its mark hides a wrong test. |
 | `test_a_standby_takes_over_without_starting_again` | Undone. |
-| 7,000 instructions, on another workload | **Not undone, and worse.** That workload fails too. The test with musters still has no ceiling. |
-| `known_loss` of any size; `LISTABLE` | Undone for the corpus. The expected losses of `test_refill_pace.py` still assert no size or side of the limit. |
+| 7,000 instructions, on another workload | **Not undone, and worse.** That workload fails too. The test with musters does have a ceiling, of 10,500. |
+| `known_loss` of any size; `LISTABLE` | Undone for the corpus. Of two expected losses in `test_refill_pace.py`, one now states its size, and the other its side of the limit. |
 | The estimate of a bus-off | Undone for new records. |
 | Provoked overhead came off the spare capacity | Undone. The checker now takes the published share from the planner, so it is no second opinion on that figure. |
 | The slow-software inputs accepted nothing | Undone. |

@@ -27,6 +27,7 @@ BUGS = {
     "removal-behind-a-carry": ([REMOVAL], []),
     "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
+    "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
     "stock-cut-under-a-babbler": (PUT_OUT, []),
     "stock-refill-beside-a-failing-disk": (HELD_UP, []),
