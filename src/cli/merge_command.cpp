@@ -50,7 +50,7 @@ fleet::Verdicts failed_without_result(const std::vector<std::filesystem::path>& 
   for (const std::filesystem::path& folder : folders) {
     for (const std::uint64_t item : fleet::items_in(folder)) {
       if (merged.results.contains(item)) continue;
-      const fleet::Line line = fleet::line_from_folder(item, folder / fleet::folder_name(item));
+      const fleet::Line line = fleet::judged_line(item, folder / fleet::folder_name(item));
       if (line.failed()) failed[fleet::folder_name(item)] = line.verdict();
     }
   }

@@ -47,9 +47,11 @@ class Fleet {
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
       const shard::Earlier again = spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume;
+      const bool ran_before = exists(shard::ledger_of(spec.folder, *spec.shard));
       ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again,
                       spec.resume ? next_resume(spec, items_) : shard::Resumes{});
       items_ = ledger_->pending();
+      if (ran_before && !spec.resume && again == shard::Earlier::resume) keep_unlisted_failures();
       merged_.results = ledger_->results();
       for (const auto& [item, summary] : merged_.results) {
         if (finished_line(item, summary).state != State::finished)
@@ -117,6 +119,17 @@ class Fleet {
   [[nodiscard]] bool more_to_start() const { return started_ < items_.size() && !sim::interrupted(); }
   [[nodiscard]] std::filesystem::path folder_of(std::uint64_t item) const {
     return spec_.folder / folder_name(item);
+  }
+
+  // A kill may have kept a failure out of the ledger, and a fresh flight would hide it.
+  void keep_unlisted_failures() {
+    std::erase_if(items_, [&](std::uint64_t item) {
+      const Line last = judged_line(item, folder_of(item));
+      if (!last.failed()) return false;
+      merged_.missing.push_back(folder_name(item));
+      failed_without_result_[folder_name(item)] = last.verdict();
+      return true;
+    });
   }
 
   void start(std::size_t index) {

@@ -9,9 +9,12 @@
 #include "link/acceptor.hpp"
 #include "record/reader.hpp"
 #include "sim/console.hpp"
+#include "store/disk_marks.hpp"
 #include "store/earlier_runs.hpp"
 #include "vehicle/input_error.hpp"
+#include "verify/checker.hpp"
 #include "verify/reported.hpp"
+#include "verify/summary.hpp"
 
 namespace kestrel::fleet {
 namespace {
@@ -152,6 +155,22 @@ Line line_from_folder(std::uint64_t item, const fs::path& folder) {
   } catch (const Json::exception&) {
     return line_from_record(item, folder);
   }
+}
+
+Line judged_line(std::uint64_t item, const fs::path& folder) try {
+  Line line = line_from_folder(item, folder);
+  if (line.state != State::no_result || line.failed() || !store::holds_run(folder)) return line;
+  const record::RunInfo info = record::Reader(folder).info();
+  const record::Position log_from = store::log_start(folder, info.vehicle);
+  verify::Checker checker(info, log_from);
+  record::Reader(folder).replay(checker);
+  verify::RecoveredLog log = store::gathered_log(folder, info);
+  if (info.vehicle.hardware.disk_retention) log.retained_earlier = log_from;  // it may still be running
+  line = finished_line(item, Json::parse(verify::summary_json(info, checker.finish(log))));
+  line.state = State::no_result;
+  return line;
+} catch (const std::runtime_error&) {
+  return {item, State::no_result};
 }
 
 bool is_fleet(const fs::path& folder) { return shard::is_claimed(folder); }

@@ -54,6 +54,8 @@ Line finished_line(std::uint64_t item, const shard::Json& summary);
 Line line_from_status(const shard::Json& status, Seconds silence);
 // Of a run that has ended.
 Line line_from_folder(std::uint64_t item, const std::filesystem::path& folder);
+// The same, but one that left no result is judged as `kestrel check` would, which reads its whole record.
+Line judged_line(std::uint64_t item, const std::filesystem::path& folder);
 
 // A fleet process's answer to `status`. The other vehicles have ended, and their folders say how.
 struct Roll {

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 from running import Running, await_under_way, eventually
@@ -41,3 +42,24 @@ def test_a_breach_of_an_interrupted_shard_is_merged_and_not_flown_away(kestrel, 
         assert "missing shard 1/2, 2/2" in merged.stdout and "<failure" in junit.read_text()
         assert summary_of(tmp_path / "all")["promises"]["durability"]["verdict"] == "broken"
         assert "INCOMPLETE" in kestrel(*arguments, status=1, timeout=60).stdout
+
+
+def test_a_breach_of_a_killed_vehicle_is_merged_and_not_flown_away(kestrel, binary, tmp_path):
+    (tmp_path / "vehicle.toml").write_text(VEHICLE)
+    out = tmp_path / "shard"
+    fleet = "fleet", tmp_path / "vehicle.toml", "--vehicles", 1, "--duration", 3600, "--realtime"
+    arguments = *fleet, "--shard", "1/1", "--out", out
+
+    def is_on_record():
+        return subprocess.run([binary, "check", out / "vehicle-001"], capture_output=True).returncode == 1
+
+    with Running(binary, arguments, out / "vehicle-001", tmp_path / "log") as shard:
+        await_under_way(binary, shard.folder)
+        eventually(lambda: shard.status()["accepted"] > 0, "an accepted message")
+        kestrel("inject", shard.folder, "power_cycle", "for_ms=10", "disk=empty", "nodes=a,b,c")
+        eventually(is_on_record, "the breach")
+        os.kill(shard.pids()["bus"], signal.SIGKILL)
+        assert shard.process.wait(60) in (1, 2)
+    for _ in range(2):
+        assert "durability" in kestrel("merge", out, "--out", tmp_path / "all", status=1).stdout
+        assert "durability" in kestrel(*arguments, status=1, timeout=60).stdout
