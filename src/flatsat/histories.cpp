@@ -82,7 +82,8 @@ class Merger {
     bool off = first > zero_;
     if (off) add({.kind = record::FaultKind::crash, .node = node});
     Nanos last = std::min(first, zero_);
-    Nanos missing_since = kNever;
+    // Its count of lives may have gone with its disk.
+    Nanos missing_since = was_member_before(node, first) ? last : kNever;
     for (std::uint32_t life = 1; life <= lives; ++life) {
       const Nanos started = start_of(own, life);
       if (started == kNever) {
@@ -122,6 +123,15 @@ class Merger {
     });
   }
 
+  [[nodiscard]] bool names(const std::string& members, NodeId node) const {
+    return members.find(fmt::format("{:?}", vehicle_.nodes[node].name)) != std::string::npos;
+  }
+
+  [[nodiscard]] bool was_member_before(NodeId node, Nanos at) const {
+    return std::any_of(views_.begin(), views_.lower_bound(at),
+                       [&](const auto& view) { return names(view.second, node); });
+  }
+
   // Returns when its history ends, which counts as its crash.
   Nanos add_life(NodeId node, const NodeFolder& own, std::uint32_t life, Nanos last) {
     const LifeTimes times = own.times(life);
@@ -134,11 +144,11 @@ class Merger {
     last = std::max(last, cut_short ? kLongAgo : times.alive) + 1us;
     Nanos until = std::max(last, times.alive);
     const bool may_have_run_on = may_have_lost_power(times, own.times(life + 1));
-    if (may_have_run_on) {
-      const std::string name = fmt::format("{:?}", vehicle_.nodes[node].name);
-      const auto removal = std::find_if(views_.upper_bound(until), views_.end(), [&](const auto& view) {
-        return view.second.find(name) == std::string::npos;
-      });
+    // Its last messages are delivered after its death, and it is removed later still.
+    const bool died_unrecorded = cut_short && times.ended == 0;
+    if (may_have_run_on || died_unrecorded) {
+      const auto removal = std::find_if(views_.upper_bound(until), views_.end(),
+                                        [&](const auto& view) { return !names(view.second, node); });
       until = std::min({until + kMostLostInACut, std::max(start_of(own, life + 1), last),
                         removal == views_.end() ? kNever : removal->first});
     }

@@ -30,6 +30,7 @@ class LifeRecord {
   void note_alive(Nanos at);
   void note_vehicle_time(Nanos at, Nanos time);
   void note_orderly_end();
+  void note_refusal() { times_->refused = 1; }
   void note_failure(std::string_view cause, std::string_view error) const {
     folder_.note_failure(life_, cause, error);
   }

@@ -193,8 +193,13 @@ void run(const Placement& placement, node::Application& application) {
                             .store = disk.log.get(),
                             .life = record.life(),
                             .self = self};
-  (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
-                                                     disk.log.get());
+  try {
+    (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
+                                                       disk.log.get());
+  } catch (const InputError&) {
+    if (own.is_refused()) record.note_refusal();
+    throw;
+  }
   record.note_orderly_end();
 }
 

@@ -64,6 +64,13 @@ OwnDisk::OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::files
   roll_.emplace(plan, self, run, name_from(std::uniform_int_distribution<std::uint64_t>()(source)),
                 socketcan::steady_now());
   medium_ = std::make_shared<link::PinnedDisk>(folder_);
+  // A segment without a mark would pass for one of 0.6.0, and so of another run.
+  medium_->write_only_if([this] {
+    std::error_code unreadable;
+    const bool emptied = !exists(folder_ / disk::kMarkFile, unreadable) && store::is_blank(folder_);
+    if (emptied && roll_.value().has_settled()) mark();
+    return true;
+  });
 }
 
 void OwnDisk::ask_around(socketcan::Socket& socket) {

@@ -12,9 +12,12 @@ class OwnDisk {
  public:
   // A node that is no computer has none, and only keeps the roll's frames from its stack.
   OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::filesystem::path& root);
+  OwnDisk(const OwnDisk&) = delete;
+  OwnDisk& operator=(const OwnDisk&) = delete;
 
   // Null unless it is a computer's.
   [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
+  [[nodiscard]] bool is_refused() const { return roll_ && roll_->is_refused(); }
   // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.
   void ask_around(socketcan::Socket& socket);
 

@@ -97,8 +97,10 @@ std::optional<can::Frame> RunRoll::poll(Nanos now) {
   const Count heard = count(present(now));
   refused_ |= own_.settled && heard.settled_rivals >= plan_.majority();
   const bool undisputed = heard.settled_rivals == 0 || heard.kin >= plan_.majority();
-  // Among another vehicle's computers alone, the stack can only find out that it has the wrong plan.
-  const bool astray = now < other_plan_at_ + kAnswerLasts && heard.blank + heard.kin + heard.rivals == 1;
+  // Among another vehicle's computers, the stack must find out that it has the wrong plan. That mixes no runs
+  // while those of this plan are too few for a group, or have no logs.
+  const std::ptrdiff_t ours = std::ssize(present(now));
+  const bool astray = now < other_plan_at_ + kAnswerLasts && (ours < plan_.majority() || heard.blank == ours);
   lets_stack_on_ = !refused_ && ((own_.settled && undisputed) || astray);
   disputed_ = !lets_stack_on_ && own_.run != kNoRun && heard.rivals > 0;
 

@@ -209,3 +209,53 @@ def test_a_simulated_vehicles_commands_expire_while_its_interface_is_down(bench,
     delays = [float(at) - given[data] for at, data in heard]
     assert len(delays) > 40 and max(delays) - min(delays) < 0.11
     assert "could not be written" in (out / "script.log").read_text()
+
+
+def test_a_late_refusal_of_a_disk_is_not_the_programs_failure(bench, kestrel):
+    program = "import kestrel\nkestrel.run(kestrel.Application())"
+    vehicle = VEHICLE.replace('"fc-a", role', '"fc-a", program = ["python3", "/in/program.py"], role')
+    script = """await() { until grep -qs '"view"' $1/nodes/fc-a/life-1.jsonl; do sleep 0.1; done; }
+        for dir in today run; do start $all; await $dir; sleep 0.5; stop TERM $all; done
+        start fc-a; until [ -e run/nodes/fc-a/life-2.times ]; do sleep 0.1; done
+        dir=today; start fc-b fc-c; wait $(cat /tmp/fc-a); echo $? >refused; stop KILL fc-b fc-c"""
+    out = bench(script, vehicle, program)
+    assert (out / "refused").read_text() == "2\n" and "another run" in (out / "fc-a.log").read_text()
+    kestrel("check", out / "run")
+
+
+def test_two_computers_with_a_wrong_plan_are_both_told(bench):
+    more = '{name = "fc-d", role = "computer"}, {name = "fc-e", role = "computer"}, {name = "gw"}'
+    script = """start $computers fc-d fc-e; sleep 1; stop TERM fc-d fc-e
+        sed -i 's/period_ms = 20/period_ms = 25/' /in/vehicle.toml
+        dir=other; start fc-d fc-e; sleep 1.5; stop KILL $computers fc-d fc-e"""
+    out = bench(script, VEHICLE.replace('{name = "gw"}', more).replace("crashes = 1", "crashes = 2"))
+    for node in "fc-d", "fc-e":
+        assert "cannot join" in (out / f"{node}.log").read_text(), node
+
+
+def test_a_history_that_went_with_a_disk_blames_nobody(bench, kestrel):
+    script = """start $all; sleep 1; stop TERM fc-b; sleep 0.2; rm -r run/disks/node-01 run/nodes/fc-b
+        start fc-b; sleep 1; stop TERM $all"""
+    assert "the history of fc-b may be missing" in kestrel("check", bench(script) / "run").stdout
+
+
+def test_an_emptied_disk_is_marked_before_its_first_segment(bench):
+    script = """start $computers; sleep 1; disk=run/disks/node-00
+        for round in 1 2 3 4 5 6 7 8 9; do
+          kill -STOP $(cat /tmp/fc-a); rm -r $disk; kill -CONT $(cat /tmp/fc-a)
+          until [ -s $disk/*.klog ]; do sleep 0.003; done
+          [ -e $disk/.lineage ]; echo $? >>unmarked; sleep 0.2$round
+        done
+        stop KILL $computers"""
+    assert (bench(script) / "unmarked").read_text().split() == ["0"] * 9
+
+
+def test_a_sender_that_is_killed_on_a_full_disk_is_not_blamed(bench, kestrel):
+    stream = '[[stream]]\nname = "x"\nsender = "gw"\nclass = "control"\nbytes = 8\nperiod_ms = 3\n'
+    script = """mkdir /tmp/small; mount -t tmpfs -o size=1m small /tmp/small
+        start $computers; dir=/tmp/small/run; start gw; sleep 0.6
+        dd if=/dev/zero of=/tmp/small/filler bs=4k; sleep 0.4; stop KILL gw; sleep 0.3
+        stop TERM $computers; cp -r /tmp/small/run ."""
+    assert (
+        "the history of gw may be missing" in kestrel("check", bench(script, VEHICLE + stream) / "run").stdout
+    )
