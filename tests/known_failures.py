@@ -75,16 +75,17 @@ def is_under(pin: dict[str, Any], ceiling: dict[str, Any] | None) -> bool:
 
 def exceeded(check: str, ceiling: dict[str, Any], over: dict[str, int]) -> dict[str, Any]:
     """With the figures that an `over_ceiling` mark states: times, and breaches by promise."""
-    times = {name: over.get(name, most) for name, most in ceiling["worst_us"].items()}
+    times = ceiling["worst_us"] | over  # also of a class that the line has on time
     return {"breaches": over.get(check.partition("/")[0], ceiling["breaches"]), "worst_us": times}
 
 
-def differences(kind: str, found: dict[str, Failures], over: dict[str, int] | None = None) -> str:
-    """What is new, worse or cured among these inputs of one kind."""
-    known, text = load(), ""
+def differences(kind: str, found: dict[str, Failures], over: dict[str, Any] | None = None) -> str:
+    """What is new, worse or cured among these inputs of one kind. `over` may give its figures by input."""
+    known, text, over = load(), "", over or {}
     for name, failures in found.items():
         listed = {
-            check: exceeded(check, one, over or {}) for check, one in known.get(f"{kind}.{name}", {}).items()
+            check: exceeded(check, one, over.get(name, over))
+            for check, one in known.get(f"{kind}.{name}", {}).items()
         }
         for check in sorted(failures | listed):
             if check in failures and is_under(failures[check], listed.get(check)):

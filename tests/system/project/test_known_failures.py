@@ -37,6 +37,13 @@ def test_a_lower_figure_passes_but_a_cure_another_check_or_another_class_does_no
         assert known_failures.differences("case", {"one": found})
 
 
+def test_a_mark_excuses_only_its_own_input_and_figures(listed):
+    found = {"one": {"timeliness/deadline": pin("", 1, control=11_000)}}
+    assert not known_failures.differences("case", found, {"one": {"control": 11_000}})
+    for over in {"one": {"control": 10_999}}, {"one": {"bulk": 300_000}}, {"two": {"control": 11_000}}:
+        assert known_failures.differences("case", found, over)
+
+
 def test_a_ceiling_only_goes_down(listed):
     collector = known_failures.Collector()
     collector.take("case.one", {"timeliness/deadline": pin("", 1, bulk=300_000)})
