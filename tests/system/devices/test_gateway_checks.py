@@ -118,7 +118,7 @@ def unwritten_command(history):
 
 
 def no_repeat_at_the_takeover(history):
-    history.remove(command(history, 303_000))
+    history.remove(command(history, first(history, 303_000, ev="view")["t"]))
 
 
 def command_after_its_timeout(history):

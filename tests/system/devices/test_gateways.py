@@ -54,6 +54,8 @@ def test_a_handover_loses_only_the_removal_and_the_return_loses_nothing(fly):
     commands, written = delivered(history, "fc-a.torque"), frames(history, "201", "wheel")
     before, after = [c for c in commands if c["t"] < 303_000], [c for c in commands if c["t"] > out]
     newest = [c for c in commands if c["t"] <= out][-1]
+    if cut := [line["frame"] for line in history if line.get("error") == "cut"]:  # by the crash
+        assert cut == ["201#" + before.pop()["data"].upper()]
     assert data(written) == data([*before, newest, *after])
     assert len(set(data(frames(history, "601")))) == len(frames(history, "601")) >= 27
 
@@ -230,7 +232,8 @@ def test_exports_have_a_segments_frames_and_its_streams_once(kestrel, fly, tmp_p
     log = kestrel("export", tmp_path / "run", "--segment", "wheels").stdout
     lines = [line.split() for line in log.splitlines()]
     assert {interface for _, interface, _ in lines} == {"wheels"}
-    assert sum(frame.startswith("2000") for _, _, frame in lines) == 1
+    cut_by_the_crash = any(line.get("error") == "cut" for line in history)
+    assert sum(frame.startswith("2000") for _, _, frame in lines) == 1 + cut_by_the_crash
     kept = [line["frame"] for line in history if (line["ev"], line.get("segment")) == ("frame", "wheels")]
     assert [frame for _, _, frame in lines if not frame.startswith("2000")] == kept
 

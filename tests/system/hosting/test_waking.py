@@ -66,7 +66,10 @@ def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, vehicle, envi
         # The wait counts towards the deadline of the answers, and nothing else may break.
         breaches = [(name, one) for name, promise in summary["promises"].items() for one in promise["first"]]
         assert all(name == "timeliness" and "heater.state #" in one["what"] for name, one in breaches)
-        assert summary["violations"] == summary["late"] <= 3 and summary["max_latency_us"]["control"] < 20_000
+        assert (
+            len({one["what"].split()[1] for _, one in breaches}) == summary["late"]
+        )  # one may fail two checks
+        assert summary["violations"] <= 3 and summary["max_latency_us"]["control"] < 20_000
         assert summary["program_failures"] == [] and summary["accepted"] == summary["submitted"]
         assert summary["submitted"] >= 4 and summary["counters"]["held_commands"] > 0
         return kestrel("history", out).stdout, kestrel("log", out).stdout
