@@ -102,13 +102,13 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     }
     if (founded_ || now_ - tap_.patience() > unconfirmed_since_) sink_.on_undecoded();
     sink_.on_end(now_, data_frames_read_ / std::max(data_frames_, 1.0));
+    const std::string why =
+        founded_ ? fmt::format(" (a group with another plan may have started; {})", kResumeHint) : hint();
     if (lost_ && restarted_) {
-      remark(fmt::format("the group has restarted, and nothing follows; {}{}", old_era(),
-                         other_plan_ ? fmt::format(" (it has another plan; {})", kResumeHint) : ""));
+      remark(fmt::format("the group has restarted, and nothing follows; {}{}", old_era(), why));
     } else if (lost_ || founded_) {
-      remark(fmt::format(
-          "gap from position {}, after line {}, and no snapshot follows{}", *next_, delivered_line_,
-          founded_ ? fmt::format(" (a group with another plan may have started; {})", kResumeHint) : hint()));
+      remark(fmt::format("gap from position {}, after line {}, and no snapshot follows{}", *next_,
+                         delivered_line_, why));
     }
   }
 
