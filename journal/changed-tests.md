@@ -481,3 +481,16 @@ and four ceilings are raised under another name. Most of the debts that the audi
 | The test of clocks in a refill | Undone. |
 | `test_an_old_disk_is_refilled_although…` needed more seeds | **Not done.** It now fails on its own. |
 | Known issues named three tests without a mark | Corrected, by this reader. So is K16's citation. |
+
+### Later changes
+
+Another reader (a model) ruled on the first four, from the diff. No fault's time, workload, seed or limit changed.
+
+| test | change | ruling |
+| --- | --- | --- |
+| `test_a_handover_loses_only_the_removal…` | The crash now cuts a command's frame, and just that command may be missing. | As strict. The old test was wrong. |
+| `test_the_checker_catches[no_repeat_at_the_takeover]` | It removes the first command after the view, and not after the crash. | As strict. |
+| `test_exports_have_a_segments_frames…` | It counts that cut frame too. | It took a cut at any time. Now only one at the crash counts. |
+| `test_its_submits_wait_for_its_next_wake…` | One message may fail two checks. | It let one fail the same check twice. The reader's assertion against that was added. |
+| `test_fixed_slice_breaks_a_timed_promise…` | Seed 129 is cured, 156 is newly pinned, and 109 and 140 are `over_ceiling`. | Gentler, and it had no second reader. |
+| `test_the_readme_is_short` | It no longer counts the known issues. | No fault test. |

@@ -232,7 +232,9 @@ def test_exports_have_a_segments_frames_and_its_streams_once(kestrel, fly, tmp_p
     log = kestrel("export", tmp_path / "run", "--segment", "wheels").stdout
     lines = [line.split() for line in log.splitlines()]
     assert {interface for _, interface, _ in lines} == {"wheels"}
-    cut_by_the_crash = any(line.get("error") == "cut" for line in history)
+    cut_by_the_crash = any(
+        line.get("error") == "cut" and line["start"] < 303_000 < line["t"] for line in history
+    )
     assert sum(frame.startswith("2000") for _, _, frame in lines) == 1 + cut_by_the_crash
     kept = [line["frame"] for line in history if (line["ev"], line.get("segment")) == ("frame", "wheels")]
     assert [frame for _, _, frame in lines if not frame.startswith("2000")] == kept

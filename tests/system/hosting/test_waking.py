@@ -69,6 +69,7 @@ def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, vehicle, envi
         assert (
             len({one["what"].split()[1] for _, one in breaches}) == summary["late"]
         )  # one may fail two checks
+        assert len({(one["check"], one["what"].split()[1]) for _, one in breaches}) == summary["violations"]
         assert summary["violations"] <= 3 and summary["max_latency_us"]["control"] < 20_000
         assert summary["program_failures"] == [] and summary["accepted"] == summary["submitted"]
         assert summary["submitted"] >= 4 and summary["counters"]["held_commands"] > 0
