@@ -2,6 +2,8 @@
 
 #include <kestrel.hpp>
 
+#include "callback.hpp"
+
 namespace py = pybind11;
 
 namespace kestrel::python {
@@ -25,9 +27,9 @@ class PlantForwarder final : public node::Plant {
   void on_start(node::PlantHost& host) override {
     world_->attached = &host;
     target_.attr("host") = world_;
-    target_.attr("on_start")();
+    require_that_it_ran("on_start", target_.attr("on_start")());
   }
-  void on_step(Nanos span) override { target_.attr("on_step")(span.count()); }
+  void on_step(Nanos span) override { require_that_it_ran("on_step", target_.attr("on_step")(span.count())); }
 
  private:
   py::object target_;

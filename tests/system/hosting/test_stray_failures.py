@@ -47,6 +47,12 @@ def test_an_exception_that_python_only_prints_fails_the_run(fly, heater, before,
     assert "ValueError: too hot" in fly(heater(body, FAIL + before), status=1)[0]["error"]
 
 
+@pytest.mark.parametrize("name", ["on_start", "on_view"])
+@pytest.mark.parametrize("form", ["async def {}(*_): pass", "def {}(*_): yield", "async def {}(*_): yield"])
+def test_a_callback_whose_body_would_never_run_fails_the_run(fly, heater, form, name):
+    assert f"{name} must be a plain function" in fly(heater(form.format(name)), status=1)[0]["error"]
+
+
 def test_a_threads_exception_outlives_a_crash_of_its_node(fly, heater, tmp_path):
     (tmp_path / "crash.toml").write_text(
         'duration_s = 1\nfault = [{kind = "crash", node = "heater", at_ms = 100}]'
