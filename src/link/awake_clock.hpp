@@ -2,6 +2,7 @@
 // the other may have been stopped too, or waiting for this one.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "link/channel.hpp"
@@ -17,16 +18,12 @@ class AwakeClock {
   WallClock::duration elapsed(WallClock::duration excused = {}) {
     const WallClock::time_point now = WallClock::now() - excused;
     const WallClock::duration step = now - std::exchange(read_, now);
-    skipped_ = step > kLongestStep;
-    return elapsed_ += skipped_ ? kLongestStep : step;
+    return elapsed_ += std::min<WallClock::duration>(step, kLongestStep);
   }
-  // Whether it fell behind at the last reading.
-  [[nodiscard]] bool skipped() const { return skipped_; }
 
  private:
   WallClock::time_point read_ = WallClock::now();
   WallClock::duration elapsed_{};
-  bool skipped_ = false;
 };
 
 }  // namespace kestrel::link

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -74,7 +75,7 @@ def test_a_stopped_launcher_hides_no_failed_program(binary, heater, environment,
     assert [failure["cause"] for failure in summary_of(out)["program_failures"]] == ["exit"]
 
 
-@pytest.mark.parametrize("pause", ["reader", "launcher"])
+@pytest.mark.parametrize("pause", ["reader", "launcher", "launcher as it kills"])
 def test_a_pause_hides_no_program_that_never_exits(binary, heater, leaping, tmp_path, pause):
     """The program repeats what it is told, so that the clock goes no faster than its launcher looks."""
     fifo, out, leaps = tmp_path / "fifo", tmp_path / "run", tmp_path / "leaps"
@@ -82,18 +83,27 @@ def test_a_pause_hides_no_program_that_never_exits(binary, heater, leaping, tmp_
     vehicle = heater("pass", after=f"for size in open('{fifo}'): print('~' * int(size), flush=True)")
     arguments = "bus", vehicle, "--duration", 0.05, "--out", out, "--listen", "127.0.0.1:0"
     leaping = leaping | {"KESTREL_TOKEN": "0123456789abcdef" * 2}
+    both = f"{leaping['LD_PRELOAD']}:{preload('freezing_kill', tmp_path)['LD_PRELOAD']}"
+    freezing = leaping | {"LD_PRELOAD": both, "FREEZE_FILE": str(tmp_path / "freeze")}
 
     def leap():
         time.sleep(0.004)
         os.truncate(leaps, leaps.stat().st_size + 100)
+
+    def outlast_the_freeze(launcher):
+        eventually(lambda: process_state(launcher.pid) == "T", "the launcher's stop")
+        for _ in range(150):
+            leap()
+        launcher.send_signal(signal.SIGCONT)
 
     with Running(binary, arguments, out, tmp_path / "bus.log", leaping) as bus:
         eventually(lambda: "listening on" in bus.output(), "the bus")
         address = re.search(r"127\.0\.0\.1:\d+", bus.output())[0]
         command = binary, "node", f"tcp://{address}", "--dir", tmp_path / "rig"
         with (
-            subprocess.Popen(command, stdout=subprocess.PIPE, env=leaping) as launcher,
+            subprocess.Popen(command, stdout=subprocess.PIPE, env=freezing) as launcher,
             open(fifo, "wb", buffering=0) as orders,
+            ThreadPoolExecutor() as threads,
         ):
             children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
             eventually(lambda: len(children.read_text().split()) == 1, "the other nodes' end")
@@ -106,11 +116,16 @@ def test_a_pause_hides_no_program_that_never_exits(binary, heater, leaping, tmp_
             for _ in range(150):
                 leap()
             launcher.send_signal(signal.SIGCONT)
-            if pause == "reader":
+            if pause != "launcher":
                 launcher.stdout.readline()
+            if pause == "launcher as it kills":
+                (tmp_path / "freeze").touch()
+                thaw = threads.submit(outlast_the_freeze, launcher)
             with contextlib.suppress(BrokenPipeError):
                 while orders.write(b"1\n") and launcher.stdout.readline() == b"~\n":
                     leap()
+            if pause == "launcher as it kills":
+                thaw.result()
             launcher.stdout.read()
         bus.wait(1)
     assert [failure["cause"] for failure in summary_of(out)["program_failures"]] == ["hang"]
