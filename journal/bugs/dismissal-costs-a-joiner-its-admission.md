@@ -8,4 +8,4 @@
 
 **Fix.** A view without it answers the request only if the log no longer lists that. A carrier now hears of a dismissal's view too, or it could miss a computer's readmission. That was found by reading, and has no test.
 
-**Test.** `babble-stalls-the-group-with-musters`. A sweep of crashes beside one rejoin never hit the window.
+**Test.** The rows `lrd` and `lrdi` of `Membership.FollowsItsTable`, which fail without the rule, and `babble-stalls-the-group-with-musters`. A sweep of crashes beside one rejoin never hit the window.

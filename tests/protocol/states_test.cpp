@@ -36,6 +36,7 @@ TEST(Membership, FollowsItsTable) {
   using Intent = Membership::Intent;
   // l: a log, x: lost, r: its request is logged before position 10, s: it steps down, L: it is to leave,
   // W: to wind down. Views: i and o at position 10, with it inside or outside; e and E likewise at 9.
+  // d: as o, but from a dismissal, so that the log still lists its request.
   struct Row {
     std::string_view events;
     Membership::State state;
@@ -55,6 +56,8 @@ TEST(Membership, FollowsItsTable) {
            {"lrei", member, admitted},
            {"lro", catching_up, none, true},
            {"lroi", catching_up, none, true},
+           {"lrd", asking, none, true},
+           {"lrdi", member, admitted, true},
            {"lrxli", catching_up, none},  // the request went with its log
            {"lrio", catching_up, removed, true, true},
            {"lrEis", catching_up, admitted, false, true},
@@ -72,8 +75,9 @@ TEST(Membership, FollowsItsTable) {
       if (event == 'r') membership.on_request(10);
       if (event == 's') membership.step_down(false);
       if (event == 'L' || event == 'W') membership.intend(event == 'L' ? Intent::leave : Intent::wind_down);
-      if (std::string_view("ioeE").find(event) == std::string_view::npos) continue;
-      change = membership.on_view(event == 'i' || event == 'o' ? 10 : 9, event == 'i' || event == 'e');
+      if (std::string_view("iodeE").find(event) == std::string_view::npos) continue;
+      change = membership.on_view(event == 'e' || event == 'E' ? 9 : 10, event == 'i' || event == 'e',
+                                  event == 'd');
       if (change == removed) membership.step_down(true);
     }
     EXPECT_EQ(std::tuple(membership.state(), change, membership.seen_removed(), membership.owes_excluded()),
