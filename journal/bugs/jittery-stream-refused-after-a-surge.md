@@ -26,3 +26,8 @@ The fourth was not traced.
 **Tests.** `test_surges.py`: `test_a_stream_with_much_jitter_is_not_refused_for_an_old_surge`, and `test_a_stream_with_several_periods_of_jitter…`.
 
 **A second attempt.** All of the room is now given back, and the guardian's bucket is as much deeper. Of 400 runs with two to six periods of jitter, 11 failed before and 3 do now. Those were not traced.
+
+**Traced, and still open (K59).** Of 1,200 drawn surges, 3 fail. The stack's meter and the checker's each start afresh at an excess, and their slack differs, so they leave a surge at different levels.
+The stack's can then overflow once more at the stream's own jitter, 160 ms after the surge in one trace, and the relief waits another 500 ms from there.
+Letting the checker count every early submit of a surge as an excess cured two of the three, and left 7 of 2,500. That only widened an excuse, so it was dropped.
+Untried: a bucket that drains faster for as long as the relief is owed. `test_a_surge_costs_a_very_jittery_stream_only_500_ms` is the expected failure.

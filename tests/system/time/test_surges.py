@@ -1,6 +1,7 @@
 """What a stream with room for jitter is admitted, in a surge and after it."""
 
 import pytest
+from known import known_breach
 from runs import json_lines
 from sketches import fault, stream, write_scenario, write_vehicle
 
@@ -26,6 +27,22 @@ def test_a_stream_with_several_periods_of_jitter_is_not_refused_for_an_old_surge
         simulate(vehicle, scenario, "--seed", seed, judged=False)["violations"] for seed in range(1, 31)
     ]
     assert not any(broken)
+
+
+@pytest.mark.known_failure("its room for jitter comes back too late", "timeliness/refused")
+@pytest.mark.parametrize(
+    "jitter_ms, burst, at_ms, factor, for_ms, seed",
+    [(83, 2, 52, 1.5, 1258, 849), (62, 4, 89, 2, 629, 1264), (104, 1, 289, 1.5, 585, 1679)],
+)
+def test_a_surge_costs_a_very_jittery_stream_only_500_ms(
+    kestrel, failures_of, tmp_path, jitter_ms, burst, at_ms, factor, for_ms, seed
+):
+    events = stream("event", "fc-a", 20, "slow", jitter_ms=jitter_ms, burst=burst)
+    vehicle = write_vehicle(tmp_path, COMPUTERS, [], events)
+    scenario = write_scenario(tmp_path, 3, surge(at_ms, factor, for_ms=for_ms), seed=seed)
+    result = kestrel("run", vehicle, scenario, "--in-process", "--out", tmp_path / "run", status=None)
+    with known_breach():
+        assert not failures_of(result, tmp_path / "run")
 
 
 def test_a_slow_stream_that_is_always_too_fast_is_refused(simulate, tmp_path):
