@@ -3,6 +3,7 @@
 
 #include "c_program.hpp"
 #include "failure.hpp"
+#include "link/late_states.hpp"
 #include "node/stray_failure.hpp"
 #include "vehicle/rounding.hpp"
 
@@ -215,8 +216,13 @@ int kestrel_check(bool condition, const char* what) {
 }
 
 int kestrel_check_state(const char* name, std::uint64_t position, const void* state, std::size_t size) {
-  return with_host<node>(
-      [&](auto& host) { host.check_state(required(name), position, std::as_bytes(bytes_at(state, size))); });
+  return guarded([&] {
+    const int result = state_of(node());
+    const auto bytes = std::as_bytes(bytes_at(state, size));
+    if (result == KESTREL_OK) node().host().check_state(required(name), position, bytes);
+    if (result == KESTREL_ENDED) kestrel::link::note_late_state(required(name), position, bytes);
+    return result;
+  });
 }
 
 int kestrel_plant_start() { return start(thread.plant); }

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <list>
+
 #include "c_vehicle.hpp"
 #include "failure.hpp"
+#include "lasting_hosts.hpp"
 #include "link/plant_process.hpp"
 #include "node/stray_failure.hpp"
 #include "serve.hpp"
@@ -11,7 +14,8 @@
 namespace kestrel {
 namespace {
 
-void exit_with_stray_failure(int status, void* /*unused*/) {
+void report_late_checks(int status, void* /*unused*/) {
+  api::report_failure_of(link::send_late_states);
   const std::string* what = node::stray_failure();
   if (what == nullptr) return;
   std::fflush(nullptr);
@@ -20,20 +24,24 @@ void exit_with_stray_failure(int status, void* /*unused*/) {
 }
 
 // As the library is loaded, so that it comes after all the program's own handlers and destructors.
-[[gnu::constructor]] void watch_exit() { ::on_exit(exit_with_stray_failure, nullptr); }
+[[gnu::constructor]] void watch_exit() { ::on_exit(report_late_checks, nullptr); }
 
-int exit_status_of(const std::function<void()>& serve) {
-  return api::report_failure_of(serve) ? api::kExitFailed : 0;
+template <class Lasting>
+int exit_status_of(auto& program, auto serve) {
+  // Never freed, since the program's destructor may come at exit.
+  static auto* const kHosts = new std::list<Lasting>;
+  Lasting& lasting = kHosts->emplace_back(program);
+  const bool failed = api::report_failure_of([&] { serve(lasting); }).has_value();
+  lasting.end();
+  return failed ? api::kExitFailed : 0;
 }
 
 }  // namespace
 
-int run(node::Application& application) {
-  return exit_status_of([&] { api::serve(application); });
-}
+int run(node::Application& application) { return exit_status_of<api::LastingNode>(application, api::serve); }
 
 int run(node::Plant& plant) {
-  return exit_status_of([&] { link::serve_plant(plant); });
+  return exit_status_of<api::LastingPlant>(plant, [](node::Plant& lasting) { link::serve_plant(lasting); });
 }
 
 void require_streams(const node::Host& host, const char* const* planned) {

@@ -29,7 +29,7 @@ bool read_greeting(Client& client, const std::string& token, const std::string& 
   const std::optional<Message> message = client.channel.receive({});
   if (!message) return false;
   client.hello = decode_hello(*message);
-  if (client.only_a_node && client.hello.role != Role::node)
+  if (client.only_a_node && client.hello.role != Role::node && client.hello.role != Role::states)
     throw LinkError("the token is wrong: it is a key that only lets a node attach");
   return true;
 }

@@ -12,7 +12,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr auto kRoleNames = std::to_array<std::string_view>({"node", "launcher", "inject", "status", "step"});
+constexpr auto kRoleNames =
+    std::to_array<std::string_view>({"node", "launcher", "inject", "status", "step", "states"});
 
 template <class Enum, std::size_t N>
 Enum value_named(const json& name, const std::array<std::string_view, N>& names) {
@@ -44,7 +45,8 @@ std::string encode(const Hello& hello) {
                {"wants_setup", hello.wants_setup},
                {"wants_shared_memory", hello.wants_shared_memory},
                {"lines_held", hello.lines_held},
-               {"returning", hello.returning}});
+               {"returning", hello.returning},
+               {"states", hello.states}});
 }
 
 Hello decode_hello(Message message) {
@@ -60,7 +62,8 @@ Hello decode_hello(Message message) {
         .wants_setup = hello.value("wants_setup", false),
         .wants_shared_memory = hello.value("wants_shared_memory", false),
         .lines_held = hello.value("lines_held", false),
-        .returning = hello.value("returning", false)};
+        .returning = hello.value("returning", false),
+        .states = hello.value("states", std::vector<LateState>{})};
   });
 }
 

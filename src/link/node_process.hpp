@@ -19,6 +19,8 @@ struct Attachment {
     return {bus, node_key, dir, shared_memory};
   }
   void put_in_environment(const std::string& node) const;
+  static Attachment from_environment();
+  static std::string node_in_environment();
 };
 
 // Generates the node's streams. The launcher has the setup already, and forking shares it.

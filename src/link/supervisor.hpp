@@ -70,7 +70,7 @@ class Supervisor {
   // As a Crew's.
   NodeSet launch(NodeSet nodes);
   void kill(NodeId node);
-  std::vector<record::ProgramFailure> finish();
+  std::vector<record::ProgramFailure> finish(const std::function<void()>& meanwhile);
   [[nodiscard]] std::span<const record::ProgramFailure> failures() const { return exits_.failures(); }
 
   // The rest is for whoever takes turns with the nodes. This is null unless the node is seated.

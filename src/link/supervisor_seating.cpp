@@ -34,7 +34,7 @@ Supervisor::Supervisor(const node::Setup& setup, Acceptor& acceptor, Board& boar
       options_(std::move(options)),
       exits_(setup.vehicle) {}
 
-std::vector<record::ProgramFailure> Supervisor::finish() {
+std::vector<record::ProgramFailure> Supervisor::finish(const std::function<void()>& meanwhile) {
   dismiss_launchers();
   AwakeClock clock;
   for (hear_launchers(); (exits_.unexplained() & offered()) != 0; hear_launchers()) {
@@ -44,6 +44,7 @@ std::vector<record::ProgramFailure> Supervisor::finish() {
     if (std::exchange(launcher_held_, false) || (stopped && !options_.interrupted())) clock = {};
     if (clock.elapsed() >= kTimeToFinish + kNetworkPatience) break;
     acceptor_.attend(1ms);
+    meanwhile();
     put_off_status("the run is over", exits_.unexplained() & offered());
   }
   for_each_node(unheard_programs(), [&](NodeId node) {

@@ -33,7 +33,8 @@ class Plant {
  public:
   virtual ~Plant() = default;
 
-  // Before any node starts. `host` outlives the plant.
+  // Before any node starts. `host` outlives the plant: once the run has ended, check still counts, and read
+  // throws.
   virtual void on_start(PlantHost& host) = 0;
   // Moves the model on by `span`, over which no input changes. So a step of the vehicle file's comes in
   // pieces if one does, unless the file has `fixed_step`. Nodes see the outputs as they stand after the last

@@ -7,6 +7,10 @@
 
 namespace kestrel::node {
 
+std::uint64_t digest_of_state(std::span<const std::byte> state) {
+  return XXH3_64bits(state.data(), state.size());
+}
+
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
   if (claims_.size() >= kManyLines) pass_lines();
   Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
@@ -51,7 +55,7 @@ void Software::check(bool condition, std::string_view what) {
 void Software::check_state(std::string_view name, Position position, std::span<const std::byte> state) {
   Claim& made = claim(Claim::Kind::state, name);
   made.position = position;
-  made.digest = XXH3_64bits(state.data(), state.size());
+  made.digest = digest_of_state(state);
 }
 
 }  // namespace kestrel::node

@@ -1,0 +1,17 @@
+// The states that a program gives to check_state once the run has ended. Its link is closed by then, so they
+// go to the bus on another connection, while that waits for the program to exit.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string_view>
+
+#include "node/application.hpp"
+
+namespace kestrel::link {
+
+void note_late_state(std::string_view name, node::Position position, std::span<const std::byte> state);
+// As the program exits. Throws LinkError if the bus cannot be reached.
+void send_late_states();
+
+}  // namespace kestrel::link

@@ -1,0 +1,89 @@
+"""What a C or C++ program asks of its host once the run has ended."""
+
+import subprocess
+
+import pytest
+from c_programs import compile_c, flags_for
+from runs import summary_of
+
+VEHICLE = """
+bound = {crashes = 0}
+classes = {control = 10}
+node = [
+  {name = "fc", role = "computer"},
+  {name = "one", program = ["./node"]},
+  {name = "two", program = ["./node"]},
+]
+stream = [{name = "flow", sender = "fc", class = "control", bytes = 8, period_ms = 10}]
+"""
+PLANT = 'plant = {program = ["./node", "plant"], step_ms = 1, inputs = ["valve"], outputs = ["level"]}\n'
+IN_C = """
+#include <kestrel.h>
+#include <stdlib.h>
+int main(void) {
+  struct kestrel_event event;
+  kestrel_start(NULL);
+  const int self = kestrel_self();
+  while (kestrel_receive(&event, KESTREL_FOREVER) == KESTREL_OK) continue;
+  for (uint64_t position = 0; position < 1000; ++position) {
+    const int total = position == 999 && getenv("BUG") != NULL ? self : 0;
+    kestrel_check_state("total", position, &total, sizeof total);
+  }
+  return kestrel_finish();
+}
+"""
+IN_CPP = """
+#include <cstdlib>
+#include <kestrel.hpp>
+using namespace kestrel::node;
+const std::string_view kBug = std::getenv("BUG");
+struct Counter : Application {
+  Host* host;
+  const kestrel::vehicle::Vehicle* vehicle;
+  void on_start(Host& given) override { host = &given; vehicle = &given.vehicle(); }
+  ~Counter() override {
+    const std::string& name = vehicle->nodes.at(host->self()).name;
+    host->check(host->now() > std::chrono::milliseconds(200) && host->stream("flow") == 0, "it forgot");
+    host->check(kBug != "assertion" || name == "one", "too few");
+    host->check_state("name", 0, std::as_bytes(std::span(name).first(kBug == "state" ? 3 : 0)));
+  }
+};
+struct Tank : Plant {
+  PlantHost* host;
+  void on_start(PlantHost& given) override { host = &given; }
+  void on_step(kestrel::Nanos) override {}
+  ~Tank() override { host->check(kBug != "plant" && host->vehicle().nodes.size() == 3, "it leaks"); }
+};
+int main(int count, char**) { return count > 1 ? kestrel::run<Tank>() : kestrel::run<Counter>(); }
+"""
+
+
+@pytest.fixture
+def fly(kestrel, environment, tmp_path):
+    def run(vehicle, *options, status, **variables):
+        (tmp_path / "vehicle.toml").write_text(vehicle)
+        options = *options, "--duration", 0.3, "--out", tmp_path / "run"
+        kestrel("run", tmp_path / "vehicle.toml", *options, env=environment | variables, status=status)
+        return [failure["error"] for failure in summary_of(tmp_path / "run")["program_failures"]]
+
+    return run
+
+
+@pytest.mark.parametrize("transport", ["shared", "socket", "tcp"])
+def test_a_c_programs_last_states_are_compared(binary, fly, tmp_path, transport):
+    (tmp_path / "node.c").write_text(IN_C)
+    compile_c(binary, tmp_path / "node.c", tmp_path / "node")
+    assert fly(VEHICLE, "--transport", transport, status=0) == []
+    (error,) = fly(VEHICLE, "--transport", transport, status=1, BUG="state")
+    assert '"total" at position 999 is not the same' in error
+
+
+def test_a_cpp_program_may_use_its_host_in_its_destructor(binary, fly, tmp_path):
+    (tmp_path / "node.cpp").write_text(IN_CPP)
+    subprocess.run(
+        ["c++", "-std=c++20", tmp_path / "node.cpp", "-o", tmp_path / "node", *flags_for(binary)], check=True
+    )
+    assert fly(VEHICLE + PLANT, status=0, BUG="") == []
+    for bug, words in ("assertion", "too few"), ("state", "is not the same"), ("plant", "it leaks"):
+        (error,) = fly(VEHICLE + PLANT, status=1, BUG=bug)
+        assert words in error
