@@ -77,6 +77,13 @@ void LifeRecord::note_alive(Nanos at) {
   state_->shortfall = now.shortfall;
   state_->view = now.member ? now.view : 0;
   state_->published_at = at;
+  if (now.member && now.shortfall.to_refill == 0 && std::exchange(awaits_refill_, false))
+    add(record::Fault{.at = at, .kind = record::FaultKind::refilled});
+}
+
+void LifeRecord::note_empty_disk(Nanos at) {
+  add(record::Fault{.at = at, .kind = record::FaultKind::restart, .disk = record::DiskFate::empty});
+  awaits_refill_ = true;
 }
 
 void LifeRecord::note_orderly_end() {

@@ -28,6 +28,7 @@ class LifeRecord {
   void add(Nanos at, record::Position position, record::HistoryEntry entry, ByteSpan data);
 
   void note_alive(Nanos at);
+  void note_empty_disk(Nanos at);
   void note_vehicle_time(Nanos at, Nanos time);
   void note_orderly_end();
   void note_refusal() { times_->refused = 1; }
@@ -56,6 +57,7 @@ class LifeRecord {
   std::string unwritten_;
   std::size_t written_ = 0;  // of that
   Nanos tended_at_ = kLongAgo;
+  bool awaits_refill_ = false;
   bool cut_short_ = false;  // too much has waited, so the rest of this life is left out
   std::jthread syncer_;
 };

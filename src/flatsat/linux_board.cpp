@@ -12,12 +12,20 @@ LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Har
                        const Disk& disk, SegmentSockets& segments, LifeRecord& record)
     : socket_(interface, hardware.rejoin_time() / 2),
       jitter_(hardware.jitter),
+      reaction_(hardware.reaction),
       pause_(pause),
       disk_(disk),
       segments_(segments),
       record_(record),
       files_{{socket_.fd(), POLLIN, 0}, {stop_.fd(), POLLIN, 0}} {
   for (const int descriptor : segments.descriptors()) files_.push_back({descriptor, POLLIN, 0});
+  if (disk.log) told_losses_ = disk.log->losses();
+}
+
+bool LinuxBoard::disk_has_untold_loss() {
+  if (!disk_.log) return false;
+  if (disk_.own.has_changed()) disk_.log->scrub();
+  return disk_.log->losses() != told_losses_;
 }
 
 firmware::Input LinuxBoard::wait(Nanos until) {
@@ -32,10 +40,12 @@ firmware::Input LinuxBoard::wait(Nanos until) {
       record_.add(record::Fault{.at = now, .kind = record::FaultKind::switch_off});
       return {now, {}, Kind::switch_off};
     }
+    // A segment waits only for what came before it, or a node that is never idle would never serve it.
+    segments_.write(now, std::min(until, next_ ? next_->at : before));
+    // Two gateways must agree on whether a frame came before a view. After a stall that is too late.
+    if (heard_at < (next_ ? next_->at + jitter_ : until <= now ? until : kLongAgo) && now < heard_at + pause_)
+      return {now, segments_.take(now), Kind::segment};
     if (next_) {
-      // Two gateways must agree on whether a frame came before a view. After a stall that is too late.
-      if (heard_at < next_->at + jitter_ && now < heard_at + pause_)
-        return {now, segments_.take(now), Kind::segment};
       const can::Event event = *next_;
       next_.reset();
       note_trouble(event, now);
@@ -46,18 +56,19 @@ firmware::Input LinuxBoard::wait(Nanos until) {
     if (disk_.log && disk_.log->syncing() && disk_.medium->has_synced()) {
       const bool ok = disk_.log->finish_sync();
       disk_.log->next_sync();
+      told_losses_ = disk_.log->losses();
       ok ? note(disk_fails_.end(now)) : disk_fails_.begin({.at = now, .kind = record::FaultKind::sync_fail});
       return {now, {}, ok ? Kind::synced : Kind::sync_failed};
     }
-    if (now >= until) return {now};
-    // Segments come last, so that a babbling device holds nothing else up, not even the signal to stop.
-    if (std::exchange(heard_segment_, false) && stop_.take()) {
+    // Neither a babbling device nor a timer that is always due may hold up the signal to stop.
+    if (std::exchange(busy_, true) && stop_.take()) {
       stops = true;
       continue;
     }
-    segments_.write(now);
-    heard_segment_ = heard_at != kNever;
-    if (heard_segment_) return {now, segments_.take(now), Kind::segment};
+    if (now >= until) return {now};
+    segments_.write(now, kNever);
+    if (heard_at != kNever) return {now, segments_.take(now), Kind::segment};
+    busy_ = false;
     stops = sleep(now, until);
   }
 }
@@ -75,8 +86,12 @@ bool LinuxBoard::sleep(Nanos now, Nanos until) {
 
 Nanos LinuxBoard::read_clock() {
   const Nanos now = socketcan::steady_now();
-  if (now >= due_ + pause_)
+  if (now >= due_ + pause_) {
     record_.add(record::Fault{.at = due_, .until = now, .kind = record::FaultKind::pause});
+    segments_.on_long_stall();
+  } else if (now > due_ + reaction_) {
+    segments_.note_short_stall(due_, now);
+  }
   note(off_the_bus_.go_on(now));
   note(disk_fails_.go_on(now));
   record_.note_alive(now);

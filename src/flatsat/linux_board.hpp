@@ -29,6 +29,8 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
 
   [[nodiscard]] can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos until) override;
+  // Looks at the disk. The stack hears of a loss only with its next sync.
+  bool disk_has_untold_loss();
 
  private:
   void load(BusId bus, int mailbox, const can::Frame& frame) override;
@@ -47,17 +49,19 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   socketcan::Socket socket_;
   StopSignal stop_;
   Nanos jitter_;
+  Nanos reaction_;
   Nanos pause_;
   const Disk& disk_;
   SegmentSockets& segments_;
   LifeRecord& record_;
   std::vector<pollfd> files_;
-  can::Frame handed_;           // last
-  bool unwritten_ = false;      // the kernel has yet to take that
-  bool heard_segment_ = false;  // since it last looked for a signal
+  can::Frame handed_;       // last
+  bool unwritten_ = false;  // the kernel has yet to take that
+  bool busy_ = false;       // it has not slept, and so not looked for a signal
   std::optional<can::Event> next_;
   LastingFault off_the_bus_;  // until the next event
   LastingFault disk_fails_;
+  std::uint32_t told_losses_ = 0;
   Nanos last_event_ = kLongAgo;
   Nanos due_ = kNever;  // by when it should next read the clock
 };

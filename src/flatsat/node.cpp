@@ -41,10 +41,7 @@ void keep_to_first_processor() {
 Disk open_disk(OwnDisk& own, const vehicle::Vehicle& vehicle, NodeId self, LifeRecord& record) {
   if (!vehicle.nodes[self].is_computer()) return {own, nullptr, nullptr};
   const auto medium = own.medium();
-  if (record.life() > 1 && disk::is_empty(*medium)) {
-    record.add(record::Fault{
-        .at = socketcan::steady_now(), .kind = record::FaultKind::restart, .disk = record::DiskFate::empty});
-  }
+  if (record.life() > 1 && disk::is_empty(*medium)) record.note_empty_disk(socketcan::steady_now());
   disk::LogOptions options = node::log_options(vehicle, {});
   options.puts_off_syncs = false;
   options.overlaps_syncs = false;
@@ -112,7 +109,11 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
     RecordingRunner runner(boot, vehicle, application, arena, record);
     Whole stack(plan, boot.self,
                 {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
-    record.status = [&] { return stack.status(); };
+    record.status = [&] {
+      protocol::Status status = stack.status();
+      if (board.disk_has_untold_loss()) status.shortfall = at_least_one(status.shortfall);
+      return status;
+    };
     if (arena.fits()) return runner.run(board, stack, plan);
     memory.resize(arena.used());
   }

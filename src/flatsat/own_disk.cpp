@@ -73,6 +73,12 @@ OwnDisk::OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::files
   });
 }
 
+bool OwnDisk::has_changed() {
+  std::error_code missing;
+  const auto changed_at = last_write_time(folder_, missing);
+  return std::exchange(changed_at_, changed_at) != changed_at;
+}
+
 void OwnDisk::ask_around(socketcan::Socket& socket) {
   if (!roll_ || roll_->run() == kNoRun) return;
   const Nanos until = socketcan::steady_now() + kLongestAskingAround;

@@ -18,6 +18,8 @@ class OwnDisk {
   // Null unless it is a computer's.
   [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
   [[nodiscard]] bool is_refused() const { return roll_ && roll_->is_refused(); }
+  // Whether files have come or gone since the last call.
+  bool has_changed();
   // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.
   void ask_around(socketcan::Socket& socket);
 
@@ -34,6 +36,7 @@ class OwnDisk {
   std::filesystem::path folder_;
   std::shared_ptr<link::PinnedDisk> medium_;
   std::optional<RunRoll> roll_;
+  std::filesystem::file_time_type changed_at_;
   Nanos heard_at_ = kNever;  // any other node
   Nanos marked_at_ = kLongAgo;
   Nanos undisputed_at_ = kNever;

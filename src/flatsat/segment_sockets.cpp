@@ -10,8 +10,25 @@ SegmentSockets::SegmentSockets(const socketcan::SegmentInterfaces& interfaces,
                    Port{socketcan::Socket(interface), vehicle.segments[segment].station_of(self).value()});
 }
 
-void SegmentSockets::write(Nanos now) {
-  for (auto& [segment, port] : ports_) write(segment, port, now);
+void SegmentSockets::write(Nanos now, Nanos handled_until) {
+  for (auto& [segment, port] : ports_) {
+    port.waits_since = std::min(port.waits_since, now);
+    if (port.waits_since <= handled_until) write(segment, port, now);
+  }
+}
+
+void SegmentSockets::on_long_stall() {
+  for (auto& [segment, port] : ports_) port.waits_since = kNever;
+}
+
+void SegmentSockets::note_short_stall(Nanos from, Nanos until) {
+  for (const auto& [segment, port] : ports_)
+    note(segment, {.at = from, .until = until, .kind = record::FaultKind::pause, .node = port.station});
+}
+
+void SegmentSockets::note(SegmentId segment, const record::Fault& fault) {
+  record_.add(record::SegmentLine{
+      .at = fault.at, .segment = segment, .kind = record::SegmentLine::Kind::fault, .fault = fault});
 }
 
 void SegmentSockets::write(SegmentId segment, Port& port, Nanos now) {
@@ -21,12 +38,8 @@ void SegmentSockets::write(SegmentId segment, Port& port, Nanos now) {
   } else if (now >= port.off_until) {
     // Ahead of time, since the checker would otherwise miss the command before it knows why.
     port.off_until = now + kOffAtATime;
-    record_.add(record::SegmentLine{
-        .at = now,
-        .segment = segment,
-        .kind = record::SegmentLine::Kind::fault,
-        .fault = {
-            .at = now, .until = port.off_until, .kind = record::FaultKind::link_down, .node = port.station}});
+    note(segment,
+         {.at = now, .until = port.off_until, .kind = record::FaultKind::link_down, .node = port.station});
   }
 }
 

@@ -79,6 +79,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::driven_off:
     case FaultKind::switch_off:
     case FaultKind::unrecorded:
+    case FaultKind::refilled:
       break;  // not among kScenarioKinds
   }
   return {};

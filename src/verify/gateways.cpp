@@ -161,6 +161,11 @@ void Gateways::on_segment(const record::SegmentLine& line) {
   cable.ended |= line.kind == Kind::end;
   if (line.kind != Kind::fault) return;
   const record::Fault& fault = line.fault;
+  for (Post& post : posts_) {
+    const bool struck = post.segment == line.segment && post.station == fault.node;
+    if (struck && fault.kind == vehicle::FaultKind::pause && fault.until != kNever)
+      post.held_until = fault.until;
+  }
   if (fault.kind == vehicle::FaultKind::repair && holds_back_frames(fault.ends)) --cable.troubles;
   if (!holds_back_frames(fault.kind)) return;
   if (fault.until == kNever) {

@@ -91,9 +91,10 @@ class Gateways {
     bool leaving = false;
     bool alone = false;            // the other gateway is not in its view
     Nanos relieved_at = kLongAgo;  // by the first gateway's return
+    Nanos held_until = kLongAgo;   // by a short stall on a flatsat, which excuses only its own length
 
     KESTREL_SAVED(segment, station, node, lanes, commands, written, neglected, active_since, stalled_until,
-                  died_at, member, leaving, alone, relieved_at);
+                  died_at, member, leaving, alone, relieved_at, held_until);
   };
   struct Cable {
     Nanos idle_since{};

@@ -161,8 +161,8 @@ void Gateways::note_idle(Post& post, Nanos until) {
   if (first == post.commands.end() || cable.troubles > 0 || cable.ended || free > cable.idle_since)
     post.neglected = {};
   if (first == post.commands.end() || cable.troubles > 0 || cable.ended) return;
-  post.neglected +=
-      std::max(Nanos{0}, std::min(until, first->off_at - leeway) - std::max(free, first->given));
+  post.neglected += std::max(
+      Nanos{0}, std::min(until, first->off_at - leeway) - std::max({free, first->given, post.held_until}));
   if (post.neglected <= kLongestSilenceBits * segment.bit_time() + 2 * leeway) return;
   blame(post, Promise::no_silent_failure, "command-lost", first->given,
         fmt::format("did not write {}, though the segment was free", wire::format_frame(first->frame)));

@@ -100,7 +100,8 @@ void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping,
   const std::string& name = context_->vehicle.streams[mapping.stream].name;
   Lane& lane = lane_of(post, mapping);
   const Heard& oldest = lane.fresh.front();
-  if (post.leaving || oldest.at <= std::max(post.stalled_until, post.active_since) + slack({})) {
+  if (post.leaving ||
+      oldest.at <= std::max({post.stalled_until, post.held_until, post.active_since}) + slack({})) {
     lane.next_turn = kNever;
   } else if (&oldest != &heard && oldest.turn + kSameInstant < oldest.overtaken_at &&
              oldest.data != lane.submitted) {
@@ -133,8 +134,8 @@ void Gateways::check_owed_readings(Post& post, Nanos now) {
     if (lane.owed_since == kNever) continue;
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
     const Nanos gap = stream.min_gap.value_or(stream.period);
-    const Nanos due =
-        std::max({lane.owed_since, post.active_since, lane.submitted_at + gap, post.stalled_until});
+    const Nanos due = std::max(
+        {lane.owed_since, post.active_since, lane.submitted_at + gap, post.stalled_until, post.held_until});
     if (now <= due + pause + slack(gap)) continue;
     blame(post, Promise::no_silent_failure, "reading-lost", due,
           fmt::format("did not submit the reading of {} that it heard at {}", stream.name,

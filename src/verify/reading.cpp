@@ -157,6 +157,7 @@ void Reading::on_delivery(const record::Delivery& delivery) {
 void Reading::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
   if (fault.kind == FaultKind::scarce) return refill_.on_scarce_line(fault);
+  if (fault.kind == FaultKind::refilled) return refill_.on_refilled_line(fault);
   if (fault.kind == FaultKind::unrecorded) return context_.verdict.unrecorded.push_back(fault);
   if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;

@@ -20,6 +20,7 @@ class Refill {
   // Call after the situation has taken note.
   void on_fault(const record::Fault& fault);
   void on_scarce_line(const record::Fault& line);
+  void on_refilled_line(const record::Fault& line);
   // Call whenever the situation has changed, and at next_due().
   void update();
   [[nodiscard]] Nanos next_due() const { return next_due_; }

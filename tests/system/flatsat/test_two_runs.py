@@ -1,17 +1,16 @@
 """A flatsat's computer that is given another run's disk. two_runs/script.sh says how."""
 
-import platform
 import shutil
 from pathlib import Path
 
 import pytest
+from benches import ON_X86
 from guests import Guest
 from known import known_breach
 from runs import json_lines
 from stored import files_in
 
 INPUTS = Path(__file__).parent / "two_runs"
-ON_X86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
 
 
 @ON_X86

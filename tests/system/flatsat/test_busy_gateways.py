@@ -1,0 +1,36 @@
+"""A flatsat's gateway serves its segment however busy or briefly stalled it is."""
+
+import re
+
+from benches import ON_X86, ONE_GATEWAY, run_on_bench
+
+pytestmark = ON_X86
+
+
+def test_a_program_whose_timer_is_always_due_does_not_starve_its_segment(binary, kestrel, tmp_path):
+    program = """import time, kestrel
+class Busy(kestrel.Application):
+    def on_view(self, view):
+        self.on_timer()
+    def on_timer(self):
+        time.sleep(0.0002)
+        self.node.set_timer(self.node.now + 1000)
+kestrel.run(Busy())"""
+    vehicle = ONE_GATEWAY.replace('{name = "gw"}', '{name = "gw", program = ["python3", "/in/program.py"]}')
+    script = """start $all; until grep -q members gw.log; do sleep 0.1; done
+        wheel; sleep 0.3; listen busy; sleep 0.1; stop TERM $all"""
+    out = run_on_bench(binary, tmp_path, script, vehicle, program)
+    heard, log = (out / "busy.frames").read_text().lower(), kestrel("log", out / "run").stdout
+    assert heard.count("201#") > 20
+    assert [one for one in re.findall(r"181#(\w+)", heard) if one not in log] == []
+    kestrel("check", out / "run")
+
+
+def test_a_gateway_is_not_blamed_for_stalls_of_less_than_a_beat(binary, kestrel, history_of, tmp_path):
+    script = """start $all; cangen vcan1 -I 181 -L 8 -D i -g 7 & sleep 1; gw=$(cat /tmp/gw)
+        for round in $(seq 100); do kill -STOP $gw; usleep 5000; kill -CONT $gw; usleep 11300; done
+        stop TERM $all"""
+    out = run_on_bench(binary, tmp_path, script, ONE_GATEWAY)
+    kestrel("check", out / "run")
+    stalls = [line for line in history_of(out / "run") if line.get("kind") == "pause" and "segment" in line]
+    assert len(stalls) > 20
