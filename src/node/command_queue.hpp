@@ -1,9 +1,12 @@
 // The commands that a gateway has yet to write to its segment. They go one at a time, so in the agreed order.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
 #include "can/frame.hpp"
+#include "node/application.hpp"
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::node {
@@ -21,57 +24,86 @@ class SegmentControllers {
   ~SegmentControllers() = default;
 };
 
+struct DeviceCommand {
+  can::Frame frame{};
+  Nanos expires{};
+  Position position = 0;
+};
+
+class CommandList {
+ public:
+  [[nodiscard]] std::span<DeviceCommand> all() { return std::span(commands_).first(size_); }
+  [[nodiscard]] std::span<const DeviceCommand> all() const { return std::span(commands_).first(size_); }
+  // If it is full, the second makes room, since the first may be in a controller.
+  void add(const DeviceCommand& command) {
+    if (size_ == commands_.size()) remove(1);
+    commands_[size_++] = command;
+  }
+  void remove(std::ptrdiff_t first, std::ptrdiff_t count = 1) {
+    size_ = std::shift_left(all().begin() + first, all().end(), count) - all().begin();
+  }
+  void clear() { size_ = 0; }
+
+ private:
+  std::array<DeviceCommand, vehicle::kMaxWaitingCommands> commands_{};
+  std::size_t size_ = 0;
+};
+
 class CommandQueue {
  public:
   // `abort_time`: for how long after an abort the frame may still be reported as sent.
   CommandQueue(SegmentControllers& controllers, SegmentId segment, Nanos abort_time)
       : controllers_(controllers), abort_time_(abort_time), segment_(segment) {}
 
-  // If it is full, the oldest that is not yet in the controller makes room.
-  void push(const can::Frame& frame, Nanos expires) {
-    if (size_ == waiting_.size()) remove(1);
-    waiting_[size_++] = {frame, expires};
+  [[nodiscard]] Nanos abort_time() const { return abort_time_; }
+  void push(const DeviceCommand& command) { waiting_.add(command); }
+  // Ahead of any later ones that are not yet in the controller.
+  void put_in_order(const DeviceCommand& command) {
+    waiting_.add(command);
+    const auto free = waiting_.all().subspan(loaded_ ? 1 : 0);
+    for (auto one = free.end() - 1; one != free.begin() && one[-1].position > one->position; --one)
+      std::swap(one[-1], *one);
   }
   void drop_if(auto matches) {
-    for (Waiting& one : std::span(waiting_).first(size_)) {
+    for (DeviceCommand& one : waiting_.all()) {
       if (matches(one.frame)) one.expires = kLongAgo;
     }
   }
+  [[nodiscard]] bool has(const can::Frame& frame) const {
+    return std::ranges::count(waiting_.all(), frame, &DeviceCommand::frame) != 0;
+  }
   [[nodiscard]] bool has_id_of(const can::Frame& frame) const {
-    return std::ranges::any_of(std::span(waiting_).first(size_), [&](const Waiting& one) {
+    return std::ranges::any_of(waiting_.all(), [&](const DeviceCommand& one) {
       return one.frame.arbitration_key() == frame.arbitration_key();
     });
   }
   void on_sent(const can::Frame& frame) {
-    if (frame == waiting_[0].frame && std::exchange(loaded_, false)) remove(0);
+    if (!loaded_ || frame != first().frame) return;
+    loaded_ = false;
+    waiting_.remove(0);
   }
 
   // Call after any of those, and again at the time that it returns.
-  Nanos act(Nanos now) {
-    for (; size_ != 0 && waiting_[0].expires <= now; remove(0)) {
+  Nanos act(Nanos now, bool may_load) {
+    for (; !waiting_.all().empty() && first().expires <= now; waiting_.remove(0)) {
       if (!std::exchange(loaded_, false)) continue;
       controllers_.abort_segment(segment_);
       free_at_ = now + abort_time_;
     }
-    if (size_ == 0) return kNever;
+    if (waiting_.all().empty()) return kNever;
     if (now < free_at_) return free_at_;
-    if (!std::exchange(loaded_, true)) controllers_.load_segment(segment_, waiting_[0].frame);
-    return waiting_[0].expires;
+    if (!loaded_ && !may_load) return now + abort_time_;
+    if (!std::exchange(loaded_, true)) controllers_.load_segment(segment_, first().frame);
+    return first().expires;
   }
 
  private:
-  struct Waiting {
-    can::Frame frame;
-    Nanos expires{};
-  };
-
-  void remove(std::size_t index) { std::shift_left(waiting_.begin() + index, waiting_.begin() + size_--, 1); }
+  [[nodiscard]] const DeviceCommand& first() const { return waiting_.all()[0]; }
 
   SegmentControllers& controllers_;
   Nanos abort_time_;
   Nanos free_at_ = kLongAgo;
-  std::array<Waiting, vehicle::kMaxWaitingCommands> waiting_{};
-  std::size_t size_ = 0;
+  CommandList waiting_;
   SegmentId segment_;
   bool loaded_ = false;  // the first is in the controller
 };

@@ -60,6 +60,7 @@ void Gateways::take(const record::Event& event) {
       check_submit(post, *mapping, event);
     if (event.kind != record::EventKind::excluded) continue;
     take_view(post, event.at, 0);
+    post.unheard.clear();
     for (const vehicle::Mapping& each : segment_of(post).mappings) {
       Lane& lane = lane_of(post, each);
       lane = {.previous = each.command ? std::nullopt : lane.previous,
@@ -109,6 +110,7 @@ void Gateways::take_view(Post& post, Nanos at, NodeSet members) {
     if (!lane.fresh.empty() && lane.fresh.back().data == lane.delivered) forget_heard_before(post, lane, at);
   }
   expect_repeats(post, at, true);
+  inherit(post);
 }
 
 void Gateways::on_fault(const record::Fault& fault) {

@@ -82,6 +82,7 @@ class Gateways {
     NodeId node = 0;
     std::vector<Lane> lanes{};  // by mapping
     std::deque<Command> commands{};
+    std::deque<Command> unheard{};        // delivered as the standby
     std::optional<can::Frame> written{};  // the last
     Nanos neglected{};                    // for so long the segment has been idle while a command waited
     Nanos active_since = kNever;
@@ -94,7 +95,7 @@ class Gateways {
     Nanos held_until = kLongAgo;   // by a short stall on a flatsat, which excuses only its own length
 
     KESTREL_SAVED(segment, station, node, lanes, commands, written, neglected, active_since, stalled_until,
-                  died_at, member, leaving, alone, relieved_at, held_until);
+                  died_at, member, leaving, alone, relieved_at, held_until, unheard);
   };
   struct Cable {
     Nanos idle_since{};
@@ -135,6 +136,7 @@ class Gateways {
   // In gateways_commands.cpp.
   void take_command(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry, Nanos at);
   void expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at);
+  static void inherit(Post& post);
   // All its set points, or only those that have been overwritten.
   void expect_repeats(Post& post, Nanos at, bool all);
   void check_not_stale(const Post& post, const record::SegmentLine& line, record::Position position,

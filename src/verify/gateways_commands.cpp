@@ -26,7 +26,21 @@ void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const r
   }
   if (entry.late) return;
   if (mapping.repeat) lane_of(post, mapping).previous = entry.data;
-  if (post.active_since != kNever) expect(post, entry.stream, entry.data, at);
+  if (post.active_since != kNever) return expect(post, entry.stream, entry.data, at);
+  if (mapping.repeat) return;
+  const Nanos timeout = segment_of(post).command_timeout;
+  while (!post.unheard.empty() && post.unheard.front().off_at + slack(timeout) < at) post.unheard.pop_front();
+  post.unheard.push_back({streams[entry.stream].frame_with(entry.data), at, at + timeout, true, entry.stream,
+                          lane_of(post, mapping).position});
+}
+
+// They are not owed. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
+void Gateways::inherit(Post& post) {
+  for (const Command& command : std::exchange(post.unheard, {})) {
+    auto place = post.commands.end();
+    while (place != post.commands.begin() && place[-1].position > command.position) --place;
+    post.commands.insert(place, command);
+  }
 }
 
 void Gateways::expect_repeats(Post& post, Nanos at, bool all) {
@@ -57,6 +71,9 @@ void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos
 }
 
 void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
+  if (const auto heard = std::ranges::find(post.unheard, line.frame, &Command::frame);
+      heard != post.unheard.end())
+    post.unheard.erase(heard);
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
     Lane& lane = lane_of(post, mapping);

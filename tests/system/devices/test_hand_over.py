@@ -271,8 +271,54 @@ def test_the_standby_serves_a_segment_that_the_active_gateway_has_lost(fly):
         assert delivered(history, "speed")[-1]["t"] > 900_000
 
 
-@pytest.mark.known_failure("K8: the standby cannot know which commands were written")
 def test_no_command_is_lost_at_a_takeover(fly):
     history = fly(TORQUE + "period_ms = 2", fault("crash", "gw-a", 100), duration_s=0.2)
+    assert set_points(history) == list(range(100))
+
+
+# Each burst takes the segment 5 ms, and a command that waits out a stall is still on time.
+BURSTS = TORQUE + "period_ms = 8, burst = 5"
+SLOW = NODES.replace("1_000_000", "125_000").replace("control = 10", "control = 100")
+
+
+@pytest.mark.parametrize("kind", ["crash", "link_down", "leave", "pause"])
+@pytest.mark.parametrize("standby_stalls", [False, True])
+def test_each_command_is_written_once_and_in_order_at_a_takeover(fly, kind, standby_stalls):
+    for step in range(12):
+        at = 96 + 0.7 * step
+        faults = [fault(kind, "gw-a", at, **({"for_ms": 15 + 5 * step} if kind == "pause" else {}))]
+        faults += [fault("pause", "gw-b", 100 + step, for_ms=2)] * standby_stalls
+        history = fly(BURSTS, *faults, duration_s=0.24, nodes=SLOW)
+        assert any(line["sent_by"] == ["gw-b"] for line in frames(history, "201"))
+        got = set_points(history)
+        # Once the first gateway is back, a newer command may displace those that wait at the second.
+        assert got[:70] == list(range(70)) and got == sorted(set(got)), at
+        assert kind == "pause" or len(got) == 150
+
+
+def test_commands_with_the_same_bytes_are_counted_at_a_takeover(fly):
+    for at in range(100, 108):
+        steps = BURSTS.replace("bytes = 8", "bytes = 0")
+        history = fly(steps, fault("crash", "gw-a", at), duration_s=0.24, nodes=SLOW)
+        assert len(frames(history, "201", "wheel")) == 150
+
+
+def test_a_standby_that_has_lost_its_segment_does_not_write_old_commands_again(fly):
+    for back in range(96, 140, 4):
+        deaf = fault("link_down", "gw-b", 50, segment="wheels", for_ms=back - 50)
+        got = set_points(fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2))
+        assert got == sorted(set(got)) and got[-1] == 99
+
+
+def test_the_checker_sees_an_heir_write_a_command_that_it_had_heard(fly, checks_failed_by):
+    history = fly(TORQUE + "period_ms = 50, offset_ms = 45", fault("crash", "gw-a", 100), duration_s=0.14)
+    history.append(frames(history, "201")[-1] | {"t": 125_000, "sent_by": ["gw-b"], "heard_by": ["wheel"]})
+    assert checks_failed_by(history) == {"command-not-due"}
+
+
+@pytest.mark.known_failure("K8: a standby cannot tell a command that it missed from one that was not written")
+def test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once(fly):
+    deaf = fault("link_down", "gw-b", 97, segment="wheels", for_ms=4)
+    history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
     with known_breach():
         assert set_points(history) == list(range(100))

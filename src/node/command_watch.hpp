@@ -1,0 +1,85 @@
+// The commands that a standby has delivered and not heard on its segment, and so inherits at a takeover. When
+// in doubt it forgets one, since a command must rather be lost than act twice. Freestanding.
+#pragma once
+
+#include "node/command_queue.hpp"
+
+namespace kestrel::node {
+
+class CommandWatch {
+ public:
+  // A gateway that works has written its next command within `quiet`, unless it is outranked. One that has
+  // failed is out of the view within `removal`.
+  CommandWatch(Nanos quiet, Nanos removal) : quiet_(quiet), removal_(removal) {}
+
+  // The other gateway may have delivered and written it already, but only after `submitted_after`.
+  void on_delivery(const DeviceCommand& command, Nanos submitted_after, Nanos now) {
+    pass_time(now);
+    const auto ahead = std::ranges::find_if(
+        ahead_, [&](const Heard& one) { return one.frame == command.frame && one.at >= submitted_after; });
+    if (ahead != ahead_.end()) {
+      ahead->at = kLongAgo;
+      return unheard_.clear();
+    }
+    if (may_be_deaf_ || missed_at_ >= submitted_after) return;
+    if (unheard_.all().empty()) free_since_ = now;
+    unheard_.add(command);
+  }
+
+  // Commands are written in order, so those before it will not be.
+  void hear_command(const can::Frame& frame, Nanos arrived) {
+    on_busy(arrived);
+    may_be_deaf_ = false;
+    const auto found = std::ranges::find(unheard_.all(), frame, &DeviceCommand::frame);
+    if (found != unheard_.all().end()) return unheard_.remove(0, found - unheard_.all().begin() + 1);
+    Heard& oldest = *std::ranges::min_element(ahead_, {}, &Heard::at);
+    missed_at_ = std::max(missed_at_, oldest.at);
+    oldest = {frame, arrived};
+  }
+  [[nodiscard]] bool is_outranked_by(const can::Frame& frame) const {
+    return !unheard_.all().empty() && frame.arbitration_key() < unheard_.all()[0].frame.arbitration_key();
+  }
+  // The other gateway could not write the next command until then.
+  void on_busy(Nanos until) {
+    pass_time(until);
+    free_since_ = std::max(free_since_, until);
+  }
+  // It has missed frames or deliveries.
+  void forget(Nanos now) {
+    unheard_.clear();
+    missed_at_ = now;
+  }
+
+  // When it is plain that the other gateway writes no more. kNever if there is nothing to inherit.
+  [[nodiscard]] Nanos due() const { return unheard_.all().empty() ? kNever : free_since_ + quiet_; }
+  void hand_to(CommandQueue& queue, Nanos now) {
+    pass_time(now);
+    for (const DeviceCommand& command : unheard_.all()) queue.put_in_order(command);
+    unheard_.clear();
+  }
+
+ private:
+  struct Heard {
+    can::Frame frame{};
+    Nanos at = kLongAgo;
+  };
+
+  // If the other gateway is silent for longer than a failed one stays, this one may have lost the segment.
+  void pass_time(Nanos now) {
+    if (!unheard_.all().empty() && now > due() + removal_) {
+      may_be_deaf_ = true;
+      unheard_.clear();
+    }
+    while (!unheard_.all().empty() && unheard_.all()[0].expires <= now) unheard_.remove(0);
+  }
+
+  Nanos quiet_;
+  Nanos removal_;
+  CommandList unheard_;
+  std::array<Heard, 8> ahead_{};  // of their deliveries
+  Nanos free_since_ = kLongAgo;
+  Nanos missed_at_ = kLongAgo;
+  bool may_be_deaf_ = false;
+};
+
+}  // namespace kestrel::node
