@@ -10,24 +10,40 @@
 #include "flatsat/folder.hpp"
 #include "flatsat/stop_signal.hpp"
 #include "link/launcher.hpp"
+#include "link/process_state.hpp"
 #include "node/traffic.hpp"
 #include "os/child.hpp"
 #include "os/event_loop.hpp"
 #include "sim/admission.hpp"
+#include "socketcan/socket.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
 namespace {
 
+// It has been in one callback for so long that it cannot be a member, and nobody has stopped it.
+bool hangs(const flatsat::NodeFolder& folder, std::uint32_t life, const vehicle::Vehicle& vehicle) {
+  const flatsat::NodeState state = folder.state();
+  const std::optional<pid_t> node = folder.process();
+  return node && state.life == life && folder.times(life).ended == 0 &&
+         socketcan::steady_now() >
+             state.published_at + vehicle.bound.removal + flatsat::NodeState::kPublishEvery &&
+         link::state_of(*node).activity != link::ProcessState::Activity::stopped;
+}
+
 // Returns the status as waitpid() gives it. The first signal to stop goes to the process that is the node, so
 // that a script around it goes on to its end. The second kills them all.
-int await_program(os::Child& program, const os::FileLock& lock, const flatsat::StopSignal& stop) {
+int await_program(os::Child& program, const os::FileLock& lock, const flatsat::StopSignal& stop,
+                  const std::function<void()>& before_kill) {
   os::EventLoop loop;
   bool asked = false;
   const os::EventLoop::Watch ends = loop.on_readable(program.descriptor());
   const os::EventLoop::Watch stops = loop.on_readable(stop.fd(), [&] {
     if (!stop.take()) return;
-    if (std::exchange(asked, true)) return program.kill();
+    if (std::exchange(asked, true)) {
+      before_kill();
+      return program.kill();
+    }
     const pid_t node = lock.holder_of_byte(0).value_or(0);
     ::kill(node > 0 ? node : -program.pid(), SIGTERM);
   });
@@ -58,7 +74,15 @@ int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehi
   placement.put_in_environment();
   os::Child program(
       placement.node, [&] { return link::become_program(placement.node, words); }, os::Child::Group::own);
-  const int status = await_program(program, lock, flatsat::StopSignal());
+  bool hung = false;
+  const int status =
+      await_program(program, lock, flatsat::StopSignal(), [&] { hung = hangs(folder, life, vehicle); });
+  if (hung) {
+    constexpr std::string_view kError = "its program hung, and had to be killed";
+    fmt::print(stderr, "kestrel: {}: {}\n", placement.node, kError);
+    folder.note_failure(life, "hang", kError);
+    return kExitBroken;
+  }
   const bool signalled = WIFSIGNALED(status);
   if (signalled && is_from_outside(WTERMSIG(status)))
     std::raise(WTERMSIG(status));  // a crash of the whole node

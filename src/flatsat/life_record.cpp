@@ -31,6 +31,7 @@ LifeRecord::LifeRecord(NodeFolder folder, const vehicle::Vehicle& vehicle, NodeI
   *times_ = {.started = now, .alive = now, .boot = boot_};
   if (state_->life == 0) state_->vehicle_zero = folder_.times(life_ - 1).vehicle_zero;
   state_->view = 0;
+  state_->published_at = socketcan::steady_now();
   state_->life = life_;
   state_->boot = boot_;
   sync();

@@ -164,10 +164,11 @@ void AgreedOrder::on_accept(const record::Event& event, Message& message) {
   }
   if (Slot* slot = find(message.position)) slot->accepted_at = event.at;
   if (message.position == event.position) return;
-  context_->breach(Promise::durability, "accept-position", event.at, [&]() -> Description {
-    return {fmt::format("{} was delivered at position {}", submits_->name(message), message.position),
-            context_->line(event)};
-  });
+  context_->breach_by(
+      only(event.node), Promise::durability, "accept-position", event.at, [&]() -> Description {
+        return {fmt::format("{} was delivered at position {}", submits_->name(message), message.position),
+                context_->line(event)};
+      });
 }
 
 // Members that all leave the group without a fault of their own are no excuse.
@@ -308,14 +309,15 @@ void AgreedOrder::sweep() {
 // What a correct member lacks at the end, it will never deliver.
 void AgreedOrder::judge_final_position(NodeId node) {
   if (highest_accept_ && next_[node] <= highest_accept_->position) {
-    context_->breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
-      return {context_->name(node) + " stayed a correct member, but never delivered this message",
-              context_->line(*highest_accept_)};
-    });
+    context_->breach_by(
+        only(node), Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
+          return {context_->name(node) + " stayed a correct member, but never delivered this message",
+                  context_->line(*highest_accept_)};
+        });
   }
   const Slot* next = find(next_[node]);
   if (next == nullptr || !next->filled()) return;
-  context_->breach(Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
+  context_->breach_by(only(node), Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
     return {context_->name(node) + " stayed a correct member, but never delivered this",
             context_->line(next->first_at, next->first_node, next_[node], next->entry)};
   });

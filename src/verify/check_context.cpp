@@ -44,12 +44,15 @@ bool CheckContext::breaks_off_at(Nanos at) const {
   return part != parts.end() && !part->second.finished;
 }
 
-bool CheckContext::lacks_lines_for(std::string_view check, Nanos at) const {
+bool CheckContext::lacks_lines_for(NodeSet nodes, std::string_view check, Nanos at) const {
   // What is there shows these, whatever is missing.
   constexpr auto kPlain = std::to_array<std::string_view>(
       {"same-position", "position-repeats", "stale-position", "gap", "joining-view", "submit-number",
        "one-outcome", "disks-differ", "log-differs", "changed", "lost"});
-  const auto covers = [&](const record::Fault& stretch) { return stretch.at <= at && at <= stretch.until; };
+  const auto covers = [&](const record::Fault& stretch) {
+    return stretch.at <= at && at <= stretch.until &&
+           (stretch.node == kNoNode || contains(nodes, stretch.node));
+  };
   return std::ranges::any_of(verdict.unrecorded, covers) && std::ranges::count(kPlain, check) == 0;
 }
 

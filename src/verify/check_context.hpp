@@ -29,8 +29,17 @@ struct CheckContext {
   };
   template <class Describe>
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
+    breach_by(~NodeSet{0}, promise, check, at, describe);
+  }
+  // One that no missing line could explain, unless that is of one of these nodes.
+  template <class Describe>
+  void breach_by(NodeSet nodes, Promise promise, const char* check, Nanos at, Describe describe) {
     Finding& finding = verdict[promise];
-    if (finding.waived || lacks_lines_for(check, at)) return;
+    if (finding.waived) return;
+    if (lacks_lines_for(nodes, check, at)) {
+      finding.in_doubt = true;
+      return;
+    }
     if (at <= two_channels_until && rests_on_one_channel(promise, check)) {
       finding.of_other_rules = true;
       return;
@@ -59,6 +68,7 @@ struct CheckContext {
   // Call once for each message that was delivered.
   void on_settled(const TimedMessage& message);
 
+  [[nodiscard]] NodeSet sender_of(StreamId stream) const { return only(vehicle.streams[stream].sender); }
   // "imu-a", or "imu-a and 3 more".
   [[nodiscard]] std::string names(NodeSet nodes) const;
   [[nodiscard]] const std::string& name(NodeId node) const { return vehicle.nodes[node].name; }
@@ -88,7 +98,7 @@ struct CheckContext {
  private:
   static constexpr std::size_t kShown = 5;
   static bool rests_on_one_channel(Promise promise, std::string_view check);
-  [[nodiscard]] bool lacks_lines_for(std::string_view check, Nanos at) const;
+  [[nodiscard]] bool lacks_lines_for(NodeSet nodes, std::string_view check, Nanos at) const;
   static bool is_shown(const Finding& finding, const char* check, Nanos at);
   static void keep(Finding& finding, const char* check, Nanos at, Description description);
 

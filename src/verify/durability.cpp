@@ -110,9 +110,10 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
   }
   accepted_.fold_before(accept.position);
   if (accepted_.add(accept.position, content)) return;
-  context_->breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
-    return {"another message was already accepted at this position", context_->line(accept)};
-  });
+  context_->breach_by(
+      0, Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
+        return {"another message was already accepted at this position", context_->line(accept)};
+      });
 }
 
 void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,

@@ -34,7 +34,7 @@ Nanos Gateways::slack(Nanos wait) const {
 
 void Gateways::blame(const Post& post, Promise promise, const char* check, Nanos at,
                      const std::string& what) {
-  context_->breach(promise, check, at, [&]() -> CheckContext::Description {
+  context_->breach_by(only(post.node), promise, check, at, [&]() -> CheckContext::Description {
     return {fmt::format("{}, a gateway of {}, {}", context_->name(post.node), segment_of(post).name, what)};
   });
 }

@@ -47,6 +47,8 @@ class Gateways {
     std::optional<can::Bytes> previous{};   // the last frame heard, or the command that is to be repeated
     std::optional<can::Bytes> submitted{};  // the last reading
     std::optional<can::Bytes> delivered{};  // likewise
+    std::deque<Heard> lately{};             // all that a real gateway has heard
+    std::deque<Heard> crossed{};            // and those of its submits that were delivered
     Nanos submitted_at = kLongAgo;
     Nanos owed_since = kNever;      // a reading must go to the group once this gateway is active
     record::Position position = 0;  // of the command
@@ -56,7 +58,7 @@ class Gateways {
     Nanos next_turn = kNever;       // unknown after a fault, or once the device has been too fast
 
     KESTREL_SAVED(fresh, previous, submitted, delivered, submitted_at, owed_since, position, unsure,
-                  may_repeat, overwritten_at, next_turn);
+                  may_repeat, overwritten_at, next_turn, lately, crossed);
   };
   struct Command {
     can::Frame frame;
@@ -131,6 +133,7 @@ class Gateways {
   void check_against_device(Post& post, const vehicle::Mapping& mapping, const Heard& heard, Nanos at);
   void take_reading(Post& post, const vehicle::Mapping& mapping, const can::Bytes& data);
   void check_owed_readings(Post& post, Nanos now);
+  void check_passed_once(StreamId via, const Heard& heard, Nanos at);
   void time_reading(const record::HistoryEntry& entry, Nanos at);
 
   // In gateways_commands.cpp.

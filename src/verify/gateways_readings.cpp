@@ -5,11 +5,14 @@ namespace kestrel::verify {
 namespace {
 
 constexpr std::size_t kMostUnderWay = 1024;
+constexpr std::size_t kMostRemembered = 256;
 
 }  // namespace
 
 void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::SegmentLine& line) {
   Lane& lane = lane_of(post, mapping);
+  if (line.since == line.at) lane.lately.push_back({.data = line.frame.data, .at = line.at});
+  if (lane.lately.size() > kMostRemembered) lane.lately.pop_front();
   const bool stalled = line.at <= post.stalled_until;
   // The queue of a stalled gateway may overflow, so it is not known which frame it saw last.
   const bool may_be_known = std::exchange(lane.unsure, stalled) && !mapping.counter.empty();
@@ -110,7 +113,7 @@ void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping,
   }
 
   const auto crossed = delivered_through_.find(mapping.stream);
-  // A real gateway dates a frame by when it read it, so its frames cannot be told from the other's.
+  // For real gateways, see check_passed_once.
   if (!post.alone || !contains(context_->situation.view(), post.node) ||
       crossed == delivered_through_.end() || heard.queued == heard.at)
     return;
@@ -144,6 +147,35 @@ void Gateways::check_owed_readings(Post& post, Nanos now) {
   }
 }
 
+// A real gateway dates a frame by when it read it. Two have one frame if they read those bytes at nearly the
+// same time, and neither heard them twice.
+void Gateways::check_passed_once(StreamId via, const Heard& heard, Nanos at) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const vehicle::Mapping& mapping = *vehicle.mapping_of(via);
+  const vehicle::Stream& stream = vehicle.streams[mapping.stream];
+  const Nanos near = vehicle.bound.removal / 8;
+  const auto heard_once = [&](Post& post) {
+    return post.segment != mapping.segment ||
+           std::ranges::count_if(lane_of(post, mapping).lately, [&](const Heard& one) {
+             return one.data == heard.data && abs(one.at - heard.at) < 3 * near;
+           }) == 1;
+  };
+  const auto is_same = [&](const Heard& one) {
+    return one.data == heard.data && abs(one.at - heard.at) < near;
+  };
+  for (Post& post : posts_) {
+    if (post.segment != mapping.segment) continue;
+    std::deque<Heard>& crossed = lane_of(post, mapping).crossed;
+    if (post.node == vehicle.streams[via].sender) {
+      crossed.push_back(heard);
+      if (crossed.size() > kMostRemembered) crossed.pop_front();
+    } else if (std::ranges::any_of(crossed, is_same) && std::ranges::all_of(posts_, heard_once)) {
+      blame(post, Promise::agreement, "reading-repeated", at,
+            fmt::format("passed on a reading of {} that the other gateway passed on too", stream.name));
+    }
+  }
+}
+
 void Gateways::time_reading(const record::HistoryEntry& entry, Nanos at) {
   Crossings& figures = figures_of(context_->vehicle.original(entry.stream));
   ++figures.crossed;
@@ -151,6 +183,7 @@ void Gateways::time_reading(const record::HistoryEntry& entry, Nanos at) {
   const auto heard = std::ranges::find(under_way, entry.data, &Heard::data);
   if (heard == under_way.end()) return;
   figures.slowest = std::max(figures.slowest, at - heard->queued);
+  if (heard->queued == heard->at) check_passed_once(entry.stream, *heard, at);
   Heard& newest = delivered_through_[context_->vehicle.original(entry.stream)];
   if (heard->at >= newest.at) newest = *heard;
   under_way.erase(under_way.begin(), heard + 1);

@@ -178,9 +178,10 @@ Message* Matching::explain(record::Position position, const Slot& slot) {
     }
   }
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
-    context_->breach(promise, check, slot.first_at, [&]() -> CheckContext::Description {
-      return {what, context_->line(slot.first_at, slot.first_node, position, entry)};
-    });
+    context_->breach_by(context_->sender_of(entry.stream), promise, check, slot.first_at,
+                        [&]() -> CheckContext::Description {
+                          return {what, context_->line(slot.first_at, slot.first_node, position, entry)};
+                        });
   };
   if (overtaken != nullptr && overtaken->outcome == record::EventKind::accept &&
       overtaken->position != position) {

@@ -32,7 +32,7 @@ class Refill {
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,
                        correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_, disk_faults_,
-                       reported_, unlisted_, next_due_);
+                       disks_may_be_old_, reported_, unlisted_, next_due_);
 
  private:
   using Position = record::Position;
@@ -80,9 +80,10 @@ class Refill {
   Nanos spare_used_{};
   NodeSet lost_ = 0;  // computers whose disks count as lost or old
   std::array<Position, kMaxNodes> lost_below_{};
-  bool disk_faults_ = false;  // there have been some
-  bool reported_ = false;     // disks say what they hold. They did not up to 0.5.0, and do not in a history.
-  NodeSet unlisted_ = 0;      // computers that have not listed their disks since the record broke off
+  bool disk_faults_ = false;       // there have been some
+  bool disks_may_be_old_ = false;  // see take_unrecorded
+  bool reported_ = false;  // disks say what they hold. They did not up to 0.5.0, and do not in a history.
+  NodeSet unlisted_ = 0;   // computers that have not listed their disks since the record broke off
   Nanos next_due_ = kNever;
 };
 

@@ -85,12 +85,12 @@ Message* Submits::on_outcome(const record::Event& event) {
   message->outcome = event.kind;
   message->ended = event.at;
   if (message->refused() && message->delivered()) {
-    context_->breach(Promise::no_silent_failure, "refused-delivered", event.at,
-                     [&]() -> CheckContext::Description {
-                       return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
-                                           millis(message->first_delivered)),
-                               context_->line(event)};
-                     });
+    context_->breach_by(only(event.node), Promise::no_silent_failure, "refused-delivered", event.at,
+                        [&]() -> CheckContext::Description {
+                          return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
+                                              millis(message->first_delivered)),
+                                  context_->line(event)};
+                        });
   }
   return message;
 }
@@ -104,9 +104,11 @@ void Submits::end_lives(NodeSet nodes, Nanos crashed_at) {
   }
 }
 
-bool Submits::any_open(NodeId node) const {
+bool Submits::any_open(NodeId node, Nanos readings_until) const {
   const auto open = [&](const Message& message) {
-    return message.ended == kNever && context_->vehicle.streams[message.stream].sender == node;
+    const vehicle::Vehicle& vehicle = context_->vehicle;
+    return message.ended == kNever && vehicle.streams[message.stream].sender == node &&
+           (message.submitted <= readings_until || !vehicle.is_from_device(vehicle.original(message.stream)));
   };
   return std::ranges::any_of(
       streams_, [&](const Stream& stream) { return std::ranges::any_of(stream.messages, open); });
@@ -163,8 +165,9 @@ void Submits::end_part() {
 void Submits::judge_owed() {
   for (const Message& owed : std::exchange(owed_, {})) {
     if (const Message* now = find(owed.stream, owed.life, owed.n); now != nullptr && now->outcome) continue;
-    context_->breach(
-        Promise::no_silent_failure, "no-outcome", owed.submitted, [&]() -> CheckContext::Description {
+    context_->breach_by(
+        context_->sender_of(owed.stream), Promise::no_silent_failure, "no-outcome", owed.submitted,
+        [&]() -> CheckContext::Description {
           return {fmt::format("{} never got an outcome, and its sender did not crash", name(owed)),
                   line(owed)};
         });

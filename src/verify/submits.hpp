@@ -50,7 +50,7 @@ class Submits {
   void finish(bool ended);
 
   // Whether a message of the node's present life has no outcome yet.
-  [[nodiscard]] bool any_open(NodeId node) const;
+  [[nodiscard]] bool any_open(NodeId node, Nanos readings_until = kNever) const;
   // When the oldest message that has no outcome yet was submitted, or kNever.
   [[nodiscard]] Nanos oldest_open() const;
   // In submit order.

@@ -49,6 +49,7 @@ std::string_view why_not_judged(const Verdict& verdict, std::size_t promise) {
   if (!finding.claimed || finding.judged()) return {};
   if (finding.waived) return "the vehicle has no monitor";
   if (finding.of_other_rules) return "a release before 0.4 made part of the run, under other rules";
+  if (finding.in_doubt) return "that takes lines which the record lacks";
   if (&finding == &verdict[Promise::durability] && !verdict.had_disks) return "the disks were not at hand";
   return kUntested[promise];
 }
@@ -239,10 +240,11 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
                                seconds(verdict.end.submits_end)));
   }
   for (const record::Fault& stretch : verdict.unrecorded) {
-    const std::string what = stretch.until <= Nanos{0}
-                                 ? "what came before time 0"
-                                 : fmt::format("all but the order and the disks from {:.3f} to {:.3f} s",
-                                               seconds(stretch.at), std::min(seconds(stretch.until), end));
+    const std::string what =
+        stretch.until <= Nanos{0}
+            ? "what came before time 0"
+            : fmt::format("that node's lines, and the group's times and views, from {:.3f} to {:.3f} s",
+                          seconds(stretch.at), std::min(seconds(stretch.until), end));
     gaps.push_back(fmt::format("{}, since the history of {} may be missing there", what,
                                stretch.node == kNoNode ? "a node" : vehicle.nodes[stretch.node].name));
   }

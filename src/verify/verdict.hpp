@@ -43,14 +43,15 @@ struct Finding {
   bool waived = false;          // the vehicle has no monitor, so this promise is not judged
   bool tested = false;          // something in the run could have broken it
   bool of_other_rules = false;  // part of the run cannot be held to it, since an earlier release made that
+  bool in_doubt = false;        // whether it held depends on what the record lacks
   std::uint64_t breaches = 0;
   std::vector<Violation> first;  // the earliest few, and at least one of every check that failed
 
   [[nodiscard]] bool judged() const {
-    return claimed && !waived && ((tested && !of_other_rules) || breaches != 0);
+    return claimed && !waived && ((tested && !of_other_rules && !in_doubt) || breaches != 0);
   }
 
-  KESTREL_SAVED(claimed, waived, tested, of_other_rules, breaches, first);
+  KESTREL_SAVED(claimed, waived, tested, of_other_rules, in_doubt, breaches, first);
 };
 
 using Findings = std::array<Finding, kPromiseNames.size()>;

@@ -322,3 +322,9 @@ def test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once(fly)
     history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
     with known_breach():
         assert set_points(history) == list(range(100))
+
+
+def test_the_checker_sees_a_leaver_that_stays_for_its_readings(fly, checks_failed_by):
+    history = fly(SPEED + "period_ms = 1", duration_s=0.5)
+    history.append({"ev": "fault", "t": 100_000, "kind": "leave", "node": "gw-a"})
+    assert checks_failed_by(history) == {"leave-stayed"}

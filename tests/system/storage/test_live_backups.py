@@ -73,3 +73,6 @@ def test_disks_that_were_copied_one_after_another_resume_without_a_breach(kestre
     assert kestrel("log", backup).stdout.startswith(log)
     kinds = {line["kind"] for line in json_lines(kestrel("history", backup, "--event", "fault").stdout)}
     assert "scarce" in kinds or summary_of(backup)["refused"] == 0
+    # The record cannot show why the disks differ.
+    verdict = summary_of(backup)["promises"]["timeliness"]["verdict"]
+    assert verdict == ("not judged" if "scarce" in kinds else "held")
