@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 #include <linux/can/error.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <list>
 
 #include "bridge/connection.hpp"
 #include "bridge/foreign_node.hpp"
+#include "bridge/peer_user.hpp"
 #include "link/address.hpp"
 #include "trace/sighting.hpp"
 #include "wire/notation.hpp"
@@ -108,6 +110,14 @@ class Server {
     while (clients_.size() < kMostClients) {
       link::Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!socket) return;
+      if (const std::optional<uid_t> user = user_of_peer(socket.get());
+          user != ::geteuid() && user != uid_t{0}) {
+        if (++refusals_ <= kMostShown)
+          tell_user("refused a client: {}",
+                    user ? "it is another user's" : "it closed before it was greeted");
+        Connection(std::move(socket)).reply("< error the run is another user's >");
+        continue;
+      }
       clients_.push_back({Connection(std::move(socket)), ++clients_seen_});
       clients_.back().connection.reply("< hi >");
     }

@@ -380,3 +380,13 @@ def test_fd_frames_pass_between_clients_unless_they_are_too_long(start):
             assert more
     assert bytes.fromhex(found[1].decode()) == data
     assert f"7E0##1{data.hex().upper()}" in run.finish()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a client as another user")
+@pytest.mark.parametrize("user, told", [(0, "< hi >"), (65534, "< error the run is another user's >")])
+def test_only_the_runs_own_user_is_served(start, user, told):
+    run = start("nodes-3")
+    client = f"import socket; print(socket.create_connection(('127.0.0.1', {run.port})).recv(99).decode())"
+    said = subprocess.check_output(["/usr/bin/python3", "-c", client], user=user, cwd="/", text=True)
+    assert said.strip() == told
+    run.finish()
