@@ -6,9 +6,9 @@
 #include <charconv>
 #include <map>
 #include <random>
+#include <set>
 
 #include "disk/disk_log.hpp"
-#include "protocol/core/context.hpp"
 #include "store/disk_marks.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -17,6 +17,7 @@ namespace {
 
 // A computer that starts alone runs its program after this, since that may have a safe mode to enter.
 constexpr Nanos kLongestAskingAround = std::chrono::milliseconds(300);
+constexpr int kMostUnanswered = 5;
 // The others cannot be stopped and started on new disks in less.
 constexpr Nanos kLongSilence = std::chrono::milliseconds(200);
 // The mark goes with a folder that is deleted, and a full disk may not have taken it.
@@ -26,12 +27,8 @@ RunName name_from(std::uint64_t bits) { return (bits % (RunName{1} << kRunNameBi
 
 RunName name_by_first_entries(const std::filesystem::path& folder) {
   disk::DiskLog log(disk::file_medium(folder), {.read_only = true, .trusts_catalogues = true});
-  std::array<protocol::Entry, 64> entries{};
-  if (log.read(0, entries) < entries.size()) return kUnnamedRun;
-  std::uint64_t digest = 0;
-  for (const protocol::Entry& entry : entries)
-    digest = protocol::core::hash_bytes(protocol::core::hash(digest, entry.stream), entry.bytes());
-  return name_from(digest) | kUnnamedRun;
+  const std::optional<std::uint64_t> digest = digest_of(log, {0, 64});
+  return (digest ? name_from(*digest) : 0) | kUnnamedRun;
 }
 
 RunName run_on(const std::filesystem::path& folder) {
@@ -62,8 +59,8 @@ OwnDisk::OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::files
   }
   std::random_device source;
   roll_.emplace(plan, self, run, name_from(std::uniform_int_distribution<std::uint64_t>()(source)),
-                socketcan::steady_now());
-  medium_ = std::make_shared<link::PinnedDisk>(folder_);
+                logs_.emplace(plan, self, folder_), socketcan::steady_now());
+  medium_ = std::make_shared<link::PinnedDisk>(folder_, disk::Labels::required);
   // A segment without a mark would pass for one of 0.6.0, and so of another run.
   medium_->write_only_if([this] {
     std::error_code unreadable;
@@ -86,19 +83,37 @@ void OwnDisk::ask_around(socketcan::Socket& socket) {
     pollfd file{socket.fd(), POLLIN, 0};
     ::poll(&file, 1, 10);
     const std::optional<can::Event> event = socket.read();
-    if (event && event->kind == can::EventKind::received && RunRoll::is_call(plan_, event->frame))
-      roll_->hear(event->frame, event->at);
+    if (event) hear(*event, event->at);
   }
+}
+
+// Returns whether that was a frame of the roll's.
+bool OwnDisk::hear(const can::Event& event, Nanos now) {
+  using enum can::EventKind;
+  if (event.kind > sent) return false;
+  const bool is_call = RunRoll::is_call(plan_, event.frame);
+  const bool is_probe = LogComparison::is_probe(plan_, event.frame);
+  if (!roll_ || !logs_) return is_call || is_probe;
+  if (event.kind == sent) {
+    has_called_ |= is_call;
+  } else if (is_call) {
+    roll_->hear(event.frame, now);
+    unanswered_ = 0;
+  } else if (is_probe) {
+    logs_->hear(event.frame, now);
+  } else if (!roll_->has_settled() && plan_.use_of(event.frame).kind == protocol::core::Kind::beat) {
+    unanswered_ += std::exchange(has_called_, false) ? 1 : 0;
+  }
+  return is_call || is_probe;
 }
 
 bool OwnDisk::passes(const can::Event& event, socketcan::Socket& socket) {
   using enum can::EventKind;
-  const bool is_call = event.kind <= sent && RunRoll::is_call(plan_, event.frame);
+  const Nanos now = socketcan::steady_now();  // a frame that waited out a pause must count too
+  const bool is_call = hear(event, now);
   if (!roll_) return !is_call;
   if (event.kind == received) {
-    const Nanos now = socketcan::steady_now();  // a frame that waited out a pause must count too
     if (now - std::exchange(heard_at_, now) > kLongSilence) roll_->ask_again();
-    if (is_call) roll_->hear(event.frame, now);
     if (is_call) serve(socket);
   }
   return !is_call && (roll_->lets_stack_on() || (event.kind > sent && event.kind != send_failed));
@@ -116,7 +131,14 @@ bool OwnDisk::call_roll(socketcan::Socket& socket) {
   const Nanos now = socketcan::steady_now();
   if (const std::optional<can::Frame> call = roll.poll(now); call && socket.write(*call))
     roll.on_written(now);
-  if (roll.is_refused()) {
+  std::deque<can::Frame>& probes = logs_.value().outbox;
+  while (!probes.empty() && socket.write(probes.front())) probes.pop_front();
+  refused_ = roll.is_refused() || unanswered_ >= kMostUnanswered;
+  if (unanswered_ >= kMostUnanswered) {
+    throw vehicle::InputError(
+        "the group on this bus runs 0.6.0 or an earlier release; upgrade all its computers together");
+  }
+  if (refused_) {
     throw vehicle::InputError(fmt::format(
         "{} is a disk of another run than the other computers have; give this run's --dir, or an empty one",
         folder_.string()));
@@ -151,19 +173,24 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path
       fmt::print(stderr, "kestrel: this disk counts as blank: {}\n", error.what());
     }
   }
-  const auto disks_of = [&](RunName run) {
-    return std::ranges::count_if(runs, [run](const auto& one) { return may_be_one_run(one.second, run); });
-  };
+  std::map<std::filesystem::path, std::set<std::filesystem::path>> kin;
+  for (const auto& [folder, run] : runs) {
+    for (const auto& [other_folder, other] : runs) {
+      if (may_be_one_run(run, other) && ((run & kUnnamedRun) == 0 || !logs_differ(folder, other_folder)))
+        kin[folder].insert(other_folder);
+    }
+  }
+  const auto used = std::ranges::count_if(runs, [](const auto& one) { return one.second != kNoRun; });
   std::vector<std::shared_ptr<disk::Medium>> media;
   for (const auto& [folder, run] : runs) {
     std::ptrdiff_t rivals = 0;
     for (const auto& [other_folder, other] : runs) {
-      if (run != kNoRun && other != kNoRun && !may_be_one_run(run, other))
-        rivals = std::max(rivals, disks_of(other));
+      if (run != kNoRun && other != kNoRun && !kin[folder].contains(other_folder))
+        rivals = std::max(rivals, std::ssize(kin[other_folder]));
     }
-    if (rivals == 0 || 2 * disks_of(run) > std::ssize(runs) - disks_of(kNoRun)) {
+    if (rivals == 0 || 2 * std::ssize(kin[folder]) > used) {
       media.push_back(disk::file_medium(folder));
-    } else if (rivals > disks_of(run)) {
+    } else if (rivals > std::ssize(kin[folder])) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", folder.string());
     } else {
       throw vehicle::InputError(

@@ -7,7 +7,8 @@
 
 namespace kestrel::flatsat {
 
-// Its calls throw vehicle::InputError once the disk is known to be another run's, or to have segments of one.
+// Its calls throw vehicle::InputError once the disk is known to be another run's, or to have segments of one,
+// and if the group is of a release that cannot say.
 class OwnDisk {
  public:
   // A node that is no computer has none, and only keeps the roll's frames from its stack.
@@ -17,7 +18,7 @@ class OwnDisk {
 
   // Null unless it is a computer's.
   [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
-  [[nodiscard]] bool is_refused() const { return roll_ && roll_->is_refused(); }
+  [[nodiscard]] bool is_refused() const { return refused_; }
   // Whether files have come or gone since the last call.
   bool has_changed();
   // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.
@@ -29,17 +30,22 @@ class OwnDisk {
   bool serve(socketcan::Socket& socket);
 
  private:
+  bool hear(const can::Event& event, Nanos now);
   bool call_roll(socketcan::Socket& socket);
   void mark();
 
   const protocol::core::Plan& plan_;
   std::filesystem::path folder_;
   std::shared_ptr<link::PinnedDisk> medium_;
+  std::optional<LogComparison> logs_;
   std::optional<RunRoll> roll_;
   std::filesystem::file_time_type changed_at_;
   Nanos heard_at_ = kNever;  // any other node
   Nanos marked_at_ = kLongAgo;
   Nanos undisputed_at_ = kNever;
+  int unanswered_ = 0;       // calls in a row after which a group went on beating
+  bool has_called_ = false;  // since the last beat
+  bool refused_ = false;
   bool told_of_dispute_ = false;
 };
 

@@ -17,6 +17,9 @@ constexpr protocol::core::Sealed<Call> kCall{protocol::core::Format::hello, 14};
 // It ranks with its sender's hellos. This extension is a veil, so it is that of no data frame in any plan.
 constexpr std::uint32_t kCallExtension = protocol::core::kFirstGreeting + protocol::core::kGreetings.size();
 
+// Stands for an unnamed run whose log differs from this disk's.
+constexpr RunName kRivalRun = RunName{1} << kRunNameBits;
+
 constexpr Nanos kAskEvery = std::chrono::milliseconds(50);
 constexpr Nanos kAnswerLasts = 4 * kAskEvery;
 // For a computer that may show a second run. No group can begin on blank disks while one is missing.
@@ -28,10 +31,12 @@ bool may_be_one_run(RunName one, RunName other) {
   return one == other || ((one & other & kUnnamedRun) != 0 && std::min(one, other) == kUnnamedRun);
 }
 
-RunRoll::RunRoll(const protocol::core::Plan& plan, NodeId self, RunName on_disk, RunName fresh, Nanos now)
+RunRoll::RunRoll(const protocol::core::Plan& plan, NodeId self, RunName on_disk, RunName fresh,
+                 LogComparison& logs, Nanos now)
     : plan_(plan),
       seat_(std::countr_zero(plan.seats_in(only(self)))),
       fresh_(fresh),
+      logs_(logs),
       own_{on_disk, false, now},
       others_(plan.seats()) {}
 
@@ -46,14 +51,23 @@ void RunRoll::hear(const can::Frame& call, Nanos now) {
   if (said.plan != static_cast<std::uint8_t>(plan_.fingerprint)) {
     if (said.settled != 0) other_plan_at_ = now;
   } else if (said.seat < others_.size() && static_cast<int>(said.seat) != seat_) {
+    if (now >= others_[said.seat].at + kAnswerLasts) logs_.forget(said.seat);
     others_[said.seat] = {said.run, said.settled != 0, now};
   }
 }
 
 std::vector<RunRoll::Standing> RunRoll::present(Nanos now) const {
   std::vector<Standing> heard{own_};
-  std::ranges::copy_if(others_, std::back_inserter(heard),
-                       [now](const Standing& one) { return now < one.at + kAnswerLasts; });
+  for (int seat = 0; seat < plan_.seats(); ++seat) {
+    Standing other = others_[seat];
+    if (now >= other.at + kAnswerLasts) continue;
+    if (!own_.settled && (own_.run & kUnnamedRun) != 0 && may_be_one_run(other.run, own_.run)) {
+      const std::optional<bool> differs = logs_.differs_from(seat, now);
+      if (!differs) continue;
+      if (*differs) other.run = kRivalRun;
+    }
+    heard.push_back(other);
+  }
   return heard;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "flatsat/log_comparison.hpp"
 #include "protocol/core/plan.hpp"
 
 namespace kestrel::flatsat {
@@ -16,7 +17,7 @@ using RunName = std::uint64_t;
 inline constexpr int kRunNameBits = 36;
 inline constexpr RunName kNoRun = 0;  // of a blank disk
 // Up to 0.6.0 a run had no name. Its disks make one from its first entries, with this bit set. One that has
-// lost those has only this bit, and agrees with all such names.
+// lost those has only this bit, and agrees with all such names. A LogComparison has the last word.
 inline constexpr RunName kUnnamedRun = 1;
 
 bool may_be_one_run(RunName one, RunName other);
@@ -24,7 +25,8 @@ bool may_be_one_run(RunName one, RunName other);
 class RunRoll {
  public:
   // `fresh` names the run if this computer begins it.
-  RunRoll(const protocol::core::Plan& plan, NodeId self, RunName on_disk, RunName fresh, Nanos now);
+  RunRoll(const protocol::core::Plan& plan, NodeId self, RunName on_disk, RunName fresh, LogComparison& logs,
+          Nanos now);
 
   static bool is_call(const protocol::core::Plan& plan, const can::Frame& frame);
   void hear(const can::Frame& call, Nanos now);
@@ -65,6 +67,7 @@ class RunRoll {
   const protocol::core::Plan& plan_;
   int seat_;
   RunName fresh_;
+  LogComparison& logs_;
   Standing own_;  // since it started
   std::vector<Standing> others_;
   Nanos other_plan_at_ = kLongAgo;  // when a settled computer of another vehicle was heard

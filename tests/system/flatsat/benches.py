@@ -65,7 +65,7 @@ def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None):
     guest = Guest(folder)
     guest.add_program(binary, "/usr/local/bin/kestrel")
     guest.add_program(shutil.which("tc", path="/usr/sbin:/sbin"), "/usr/local/bin/tc2")
-    for name in "cangen", "candump", "cansend":
+    for name in "cangen", "candump", "canplayer", "cansend":
         guest.add_program(shutil.which(name))
     if program:
         guest.add_python(binary.parent / "python")

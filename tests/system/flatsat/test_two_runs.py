@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 from benches import ON_X86
 from guests import Guest
-from known import known_breach
 from runs import json_lines
 from stored import files_in
 
@@ -44,15 +43,13 @@ def test_another_runs_disk_is_refused_named_and_left_unchanged(binary, kestrel, 
     assert gathered.stdout == log and "node-00: this disk is of another run" in gathered.stderr
 
 
-def said_of_unnamed_disk(binary, kestrel, folder, *options):
+def said_of_unnamed_disk(binary, kestrel, folder, *options, seconds=2):
     """Simulated runs make the disks, since their positions begin at 0, as a flatsat's did in 0.6.0."""
     guest = Guest(folder)
     guest.add_program(binary, "/usr/local/bin/kestrel")
     guest.add(INPUTS / "vehicle.toml", "/in/vehicle.toml")
-    for name, more in ("ours", ()), ("other", options):
-        kestrel(
-            "run", INPUTS / "vehicle.toml", "--in-process", "--duration", 2, *more, "--out", folder / name
-        )
+    for name, more in ("ours", [2]), ("other", [seconds, *options]):
+        kestrel("run", INPUTS / "vehicle.toml", "--in-process", "--duration", *more, "--out", folder / name)
         for segment in (folder / name).glob("disks/*/*.klog"):
             guest.add(segment, f"/in/{name}/{segment.parent.name}/{segment.name}")
     out = guest.run(INPUTS / "unnamed.sh")
@@ -67,9 +64,15 @@ def test_disks_without_names_are_told_by_their_first_entries(binary, kestrel, tm
 
 
 @ON_X86
-@pytest.mark.known_failure("two runs of 0.6.0 that begin with the same 64 entries get one name")
-def test_disks_without_names_are_told_by_their_later_entries(binary, kestrel, tmp_path):
+@pytest.mark.parametrize("seconds", [1.5, 2, 3])
+def test_disks_without_names_are_told_by_their_later_entries(binary, kestrel, tmp_path, seconds):
     crash = '{kind="crash", node="fc-c", at_ms=1000, restart_after_ms=300}'
-    said = said_of_unnamed_disk(binary, kestrel, tmp_path, "--inject", crash)
-    with known_breach():
-        assert "another run" in said
+    said = said_of_unnamed_disk(binary, kestrel, tmp_path, "--inject", crash, seconds=seconds)
+    assert "another run" in said
+
+    ours = tmp_path / "out/ours"
+    shutil.rmtree(ours / "disks/node-00")
+    log = kestrel("log", ours).stdout
+    shutil.copytree(tmp_path / "out/other/disks/node-00", ours / "disks/node-00")
+    gathered = kestrel("log", ours)
+    assert gathered.stdout == log and "node-00: this disk is of another run" in gathered.stderr
