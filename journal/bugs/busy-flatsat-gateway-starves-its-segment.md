@@ -6,13 +6,13 @@
 
 **Cause.** There were two.
 
-- `LinuxBoard` served a segment only when the main bus had no frame and no timer was due. In that run the gateway was serving a rejoin. With a program whose timer is always due, it wrote no command at all.
+- `LinuxBoard` served a segment only when the main bus had no frame and no timer was due. And a gateway writes from a timer, which waited for the main bus too. In that run it was sending a snapshot, and so always had an echo to read. With a program whose timer is always due, it wrote no command at all.
 - The guest has one processor, and other processes held it for 5 ms. A node records only stalls of a beat or more, but the checker holds a gateway to `reaction_us`.
 
-**Fix.** A segment's frame waits only for what came before it. After a pause its wait begins again, so a removed gateway still finds that out first. A gateway records each stall over `reaction_us` on its segments, and the checker stops its clock for just that long.
+**Fix.** A segment's frame waits only for what came before it, and so does a timer, unless the node has stalled. My first fix left the timer out, and the test failed again. After a pause its wait begins again, so a removed gateway still finds that out first. A gateway records each stall over `reaction_us` on its segments, and the checker stops its clock for just that long.
 
 **Considered.** To record those stalls as pauses of the node would have excused deadlines for 160 ms after each.
 
 **Cost.** A line for each such stall and segment.
 
-**Test.** `test_busy_gateways.py`. Without the fix, one test has no command on the segment, and the other 59 false breaches.
+**Test.** `test_busy_gateways.py`. Each of its tests fails without the fix.

@@ -41,11 +41,13 @@ firmware::Input LinuxBoard::wait(Nanos until) {
       return {now, {}, Kind::switch_off};
     }
     // A segment waits only for what came before it, or a node that is never idle would never serve it.
-    segments_.write(now, std::min(until, next_ ? next_->at : before));
+    segments_.write(now, std::min(until, next_ ? next_->at + jitter_ : before));
     // Two gateways must agree on whether a frame came before a view. After a stall that is too late.
     if (heard_at < (next_ ? next_->at + jitter_ : until <= now ? until : kLongAgo) && now < heard_at + pause_)
       return {now, segments_.take(now), Kind::segment};
     if (next_) {
+      // Likewise a timer, since a node that sends frame after frame always has an echo to read.
+      if (until != kLongAgo && until < next_->at + jitter_ && now < next_->at + reaction_) return {now};
       const can::Event event = *next_;
       next_.reset();
       note_trouble(event, now);

@@ -2,7 +2,7 @@
 
 import re
 
-from benches import ON_X86, ONE_GATEWAY, run_on_bench
+from benches import ON_X86, ONE_GATEWAY, VEHICLE, run_on_bench
 
 pytestmark = ON_X86
 
@@ -14,15 +14,25 @@ class Busy(kestrel.Application):
         self.on_timer()
     def on_timer(self):
         time.sleep(0.0002)
-        self.node.set_timer(self.node.now + 1000)
+        self.node.set_timer(self.node.now_ns + 1000)
 kestrel.run(Busy())"""
     vehicle = ONE_GATEWAY.replace('{name = "gw"}', '{name = "gw", program = ["python3", "/in/program.py"]}')
     script = """start $all; until grep -q members gw.log; do sleep 0.1; done
-        wheel; sleep 0.3; listen busy; sleep 0.1; stop TERM $all"""
+        wheel; sleep 0.3; listen busy; sleep 0.1; stop KILL $all"""
     out = run_on_bench(binary, tmp_path, script, vehicle, program)
     heard, log = (out / "busy.frames").read_text().lower(), kestrel("log", out / "run").stdout
     assert heard.count("201#") > 20
     assert [one for one in re.findall(r"181#(\w+)", heard) if one not in log] == []
+    kestrel("check", out / "run")
+
+
+def test_a_computer_that_serves_rejoins_still_writes_its_commands(binary, kestrel, tmp_path):
+    vehicle = VEHICLE.replace("period_ms = 20\ncan_id = 0x201", "period_ms = 8\ncan_id = 0x201")
+    script = """start $all; sleep 1
+        for round in 1 2 3 4 5; do stop KILL fc-c; rm -r run/disks/node-02; start fc-c; sleep 0.25; done
+        stop KILL $all"""
+    out = run_on_bench(binary, tmp_path, script, vehicle)
+    assert (out / "fc-c.log").read_text().count("the members are") >= 6
     kestrel("check", out / "run")
 
 
