@@ -10,4 +10,4 @@
 
 **Cost.** One more read of each segment's socket for each event of the main bus.
 
-**Test.** Only the tester's, which takes five minutes: no double in 130 returns. It had to be run without its rule that no node records a pause, since two did for 3 ms. The checker still cannot see such a double on a flatsat.
+**Test.** `test_no_reading_is_doubled_when_the_first_gateway_returns`, which fails with 0.6.0. The tester's takes five minutes, and had no double in 130 returns. It had to be run without its rule that no node records a pause, since two did for 3 ms.

@@ -44,6 +44,8 @@ class CommandWatch {
     pass_time(until);
     free_since_ = std::max(free_since_, until);
   }
+  // Or only for so long before then. Frames that leave gaps between them do not keep it from writing.
+  void on_busy(Nanos until, Nanos length) { on_busy(std::min(until, free_since_ + length)); }
   // It has missed frames or deliveries.
   void forget(Nanos now) {
     unheard_.clear();

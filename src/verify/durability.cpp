@@ -96,6 +96,7 @@ void Durability::judge_read_backs(record::Position up_to) {
 
 void Durability::on_delivered(record::Position position, const record::HistoryEntry& entry) {
   delivered_.add(position, entry);
+  delivered_first_ = std::min(delivered_first_, position);
   delivered_end_ = std::max(delivered_end_, position + 1);
   if (!read_backs_.empty()) [[unlikely]]
     judge_read_backs(delivered_end_);
@@ -142,6 +143,7 @@ void Durability::finish(const RecoveredLog& log) {
   judge_read_backs(~record::Position{0});
   context_->verdict.had_disks = static_cast<bool>(log.scan);
   if (!log.scan) return;
+  context_->verdict.dropped_unread = disks_.empty() && log.retained_from > delivered_first_;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;
   record::Position last_hole = 0;

@@ -23,8 +23,8 @@ class Durability {
   [[nodiscard]] const BlockDigests& accepted() const { return accepted_; }
   void finish(const RecoveredLog& log);
 
-  KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_end_, young_, drops_, lost_, disks_,
-                       read_backs_);
+  KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,
+                       lost_, disks_, read_backs_);
 
  private:
   struct Disk {
@@ -48,6 +48,7 @@ class Durability {
   Link<CheckContext> context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
+  record::Position delivered_first_ = ~record::Position{0};
   record::Position delivered_end_ = 0;
   YoungAccepts young_;
   std::deque<record::Position> drops_;  // the latest retention limits that disks have set

@@ -67,8 +67,9 @@ class Gateways {
     bool optional = false;  // it may be lost even before
     StreamId stream = 0;
     record::Position position = 0;
+    bool inherited = false;
 
-    KESTREL_SAVED(frame, given, off_at, optional, stream, position);
+    KESTREL_SAVED(frame, given, off_at, optional, stream, position, inherited);
   };
   // The newest command of one identifier that a segment has carried.
   struct Written {

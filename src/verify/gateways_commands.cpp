@@ -31,7 +31,7 @@ void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const r
   const Nanos timeout = segment_of(post).command_timeout;
   while (!post.unheard.empty() && post.unheard.front().off_at + slack(timeout) < at) post.unheard.pop_front();
   post.unheard.push_back({streams[entry.stream].frame_with(entry.data), at, at + timeout, true, entry.stream,
-                          lane_of(post, mapping).position});
+                          lane_of(post, mapping).position, true});
 }
 
 // They are not owed. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
@@ -74,6 +74,10 @@ void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
   if (const auto heard = std::ranges::find(post.unheard, line.frame, &Command::frame);
       heard != post.unheard.end())
     post.unheard.erase(heard);
+  const auto inherited = std::ranges::find_if(post.commands, [&](const Command& one) {
+    return one.inherited && one.frame == line.frame && one.off_at > line.at;
+  });
+  if (inherited != post.commands.end() && post.active_since != kNever) post.commands.erase(inherited);
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
     Lane& lane = lane_of(post, mapping);

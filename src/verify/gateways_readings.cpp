@@ -13,7 +13,8 @@ void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::S
   Lane& lane = lane_of(post, mapping);
   if (line.since == line.at) lane.lately.push_back({.data = line.frame.data, .at = line.at});
   if (lane.lately.size() > kMostRemembered) lane.lately.pop_front();
-  const bool stalled = line.at <= post.stalled_until;
+  // A real gateway dates the frames of a stall just after it.
+  const bool stalled = line.at <= post.stalled_until + (line.since == line.at ? slack({}) : Nanos{0});
   // The queue of a stalled gateway may overflow, so it is not known which frame it saw last.
   const bool may_be_known = std::exchange(lane.unsure, stalled) && !mapping.counter.empty();
   const bool repeated = std::exchange(lane.previous, line.frame.data) == line.frame.data &&

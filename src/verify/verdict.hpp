@@ -129,6 +129,7 @@ struct Verdict {
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
   std::vector<record::Fault> unrecorded;
+  bool dropped_unread = false;  // the disks have dropped entries, and the record does not say what those were
   Refills refills;
   bool had_disks = false;
   std::uint64_t uncompared = 0;      // entries on them: see BlockDigests
@@ -158,8 +159,8 @@ struct Verdict {
   KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, chains,
                        max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
-                       unrecorded, refills, had_disks, uncompared, plans_refused, load, finished, end,
-                       program_failures);
+                       unrecorded, dropped_unread, refills, had_disks, uncompared, plans_refused, load,
+                       finished, end, program_failures);
 };
 
 }  // namespace kestrel::verify

@@ -117,7 +117,24 @@ def test_a_standby_that_stalls_at_the_takeover_repeats_nothing(fly, stall_ms):
     assert took_over
 
 
-@pytest.mark.known_failure("K8: the two gateways deliver the view at different times")
+@pytest.mark.parametrize("stalled", ["gw-a", "gw-b"])
+def test_a_frame_near_the_view_of_a_return_is_passed_on_once_though_a_gateway_stalls(fly, stalled):
+    crash = fault("crash", "gw-a", 50, restart_after_ms=50)
+    history = fly(SPEED + "period_ms = 100, offset_ms = 40", crash, duration_s=0.14)
+    back = [line["t"] for line in history if line["ev"] == "view"][-1] / 1000
+    struck = 0
+    for step in range(-8, 4):
+        for lead in 0.15, 0.3, 0.6:
+            stream = SPEED + f"period_ms = 20, offset_ms = {(back + 0.08 * step) % 20:.3f}"
+            history = fly(stream, crash, fault("pause", stalled, back - lead, for_ms=3), duration_s=0.14)
+            sent = data(line for line in frames(history, "181") if line["t"] > 70_000)
+            assert [one for one in data(delivered(history, "speed")) if one in sent] == sent
+            views = {line["node"]: line["t"] for line in history if line["ev"] == "view"}
+            struck += views[stalled] > views["fc-b"] + 2000
+    assert struck
+
+
+@pytest.mark.known_failure("K8: of the frames that come in a stall, a gateway passes on only the newest")
 def test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once(fly):
     stream, crash = SPEED + "period_ms = 1", fault("crash", "gw-a", 50, restart_after_ms=50)
     back = [line["t"] for line in fly(stream, crash, duration_s=0.2) if line["ev"] == "view"][-1]
@@ -294,6 +311,13 @@ def test_each_command_is_written_once_and_in_order_at_a_takeover(fly, kind, stan
         # Once the first gateway is back, a newer command may displace those that wait at the second.
         assert got[:70] == list(range(70)) and got == sorted(set(got)), at
         assert kind == "pause" or len(got) == 150
+
+
+def test_frequent_readings_do_not_put_off_the_inherited_commands(fly):
+    streams = TORQUE + "period_ms = 3}, {" + SPEED + "period_ms = 2"
+    assert set_points(fly(streams, fault("crash", "gw-a", 99), duration_s=0.3, nodes=SLOW)) == list(
+        range(100)
+    )
 
 
 def test_commands_with_the_same_bytes_are_counted_at_a_takeover(fly):

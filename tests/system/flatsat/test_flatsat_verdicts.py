@@ -11,10 +11,13 @@ pytestmark = ON_X86
 
 @pytest.fixture(scope="module")
 def returns(binary, tmp_path_factory):
-    """The first gateway goes and returns, while the wheel sends so often that a frame is near each view."""
-    script = """start $all; sleep 0.6; cangen vcan1 -I 181 -L 8 -D i -g 2 &
-        for round in $(seq 12); do stop KILL fc-a; sleep 0.08; start fc-a; sleep 0.15; done
-        kill $!; stop TERM $all"""
+    """The first gateway returns in short stalls, so that it finds a frame and its view waiting together."""
+    script = """start $all; sleep 0.6; cangen vcan1 -I 181 -L 8 -D i -g 6 &
+        for round in $(seq 12); do
+          stop KILL fc-a; sleep 0.06; start fc-a
+          for stall in $(seq 30); do kill -STOP $!; usleep 4000; kill -CONT $!; usleep 300; done; sleep 0.05
+        done
+        stop TERM $all"""
     vehicle = VEHICLE.replace("period_ms = 20\nmin_gap_ms = 10", "period_ms = 20\nmin_gap_ms = 5")
     return run_on_bench(binary, tmp_path_factory.mktemp("returns"), script, vehicle) / "run"
 
@@ -79,7 +82,8 @@ def test_a_missing_history_excuses_only_its_own_node(returns, history_of, judge,
     def change_a_submit(node, text):
         return text.replace(sent, "00" * 8, 1) if node == "fc-b" else text
 
-    stretch = {"ev": "fault", "t": 0, "kind": "unrecorded", "node": unrecorded}
+    began = json.loads((returns / "nodes/fc-b/life-1.jsonl").read_text().partition("\n")[0])["t"]
+    stretch = {"ev": "fault", "t": began, "kind": "unrecorded", "node": unrecorded}
     assert judge(change_a_submit, stretch)["agreement"]["verdict"] == verdict
 
 
