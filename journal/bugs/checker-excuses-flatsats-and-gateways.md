@@ -9,7 +9,7 @@
 | A leaving gateway could stay for ever, since it always had a reading without an outcome. | Only an overdue reading is a reason to stay. | `test_the_checker_sees_a_leaver_that_stays_for_its_readings` |
 | A flatsat's gateways date one frame differently, so a doubled reading passed. | Two have one frame if they read the same bytes at nearly the same time, and neither heard them twice. | `test_a_reading_that_both_gateways_pass_on_is_seen` |
 | A hung program that a second Ctrl-C killed was a mere crash. | It has failed if it had not returned for `removal_ms`, and was not stopped. | `test_a_hung_program_that_has_to_be_killed_has_failed` |
-| Nobody compares what a flatsat's disks drop, and the verdict did not say so. | It lists those messages as not judged. | `test_what_the_disks_have_dropped_is_not_judged` |
+| Nobody compares what a flatsat's disks drop, and the verdict did not say so. | It lists those messages as not judged. | `Durability.WhatWasDroppedWithoutAWordIsNotJudged` |
 
 **Left.** A leaver that must stay still passes its devices' readings on, where the letter of the promise has it refuse new messages. To refuse them would bring back leaving-gateway-stays-active-and-drops-all-readings.
 

@@ -80,11 +80,15 @@ bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan
   return false;
 }
 
-// A clock that starts ahead of the group's stands still, so a guess serves only to found a group.
-std::optional<Nanos> battery_offset(const LifeRecord& record, bool computer,
+// A clock that starts ahead of the group's stands still. Only a used disk ties the saved time to this run,
+// and a guess serves only to found a group.
+std::optional<Nanos> battery_offset(const LifeRecord& record, const Disk& disk,
                                     const socketcan::Interface& interface, const core::Plan& plan) {
-  if (record.battery_offset() || !computer || !record.guessed_offset()) return record.battery_offset();
-  return hears_a_group(interface, plan) ? std::nullopt : record.guessed_offset();
+  if (!disk.log) return std::nullopt;
+  if (record.battery_offset() && !disk::is_empty(*disk.medium)) return record.battery_offset();
+  const std::optional<Nanos> guess =
+      record.battery_offset() ? record.battery_offset() : record.guessed_offset();
+  return !guess || hears_a_group(interface, plan) ? std::nullopt : guess;
 }
 
 // A script may stand between the command and this process, and then nothing else ends it with the command.
@@ -181,7 +185,7 @@ void run(const Placement& placement, node::Application& application) {
   OwnDisk own(plan, self, placement.folder);
   LifeRecord record(folder, vehicle, self);
   const Disk disk = open_disk(own, vehicle, self, record);
-  const std::optional<Nanos> offset = battery_offset(record, disk.log != nullptr, interface, plan);
+  const std::optional<Nanos> offset = battery_offset(record, disk, interface, plan);
   // Last, so that no frames pile up in the socket while the disk is read.
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);

@@ -209,7 +209,34 @@ void UnmarkedDisks::on_delivery(const record::Delivery& delivery) {
   std::ranges::for_each(marked_, compare);
 }
 
+// The record may have dropped what they hold, but the disks of one run never differ at a position.
+void UnmarkedDisks::compare_with_each_other() const {
+  const auto conflict_without = [&](const UnmarkedDisk* left_out) -> std::optional<record::Position> {
+    std::vector<std::shared_ptr<disk::Medium>> media;
+    for (const UnmarkedDisk& one : marked_) {
+      if (&one != left_out) media.push_back(disk::file_medium(one.folder()));
+    }
+    disk::AgreedLog log(media);
+    while (const auto logged = log.next()) {
+      if (logged->conflict) return logged->position;
+    }
+    return std::nullopt;
+  };
+  const std::optional<record::Position> position = conflict_without(nullptr);
+  if (!position) return;
+  std::vector<std::string> suspects;
+  for (const UnmarkedDisk& one : marked_) {
+    if (!conflict_without(&one)) suspects.push_back(one.folder().string());
+  }
+  if (suspects.empty()) suspects.emplace_back("more than one");
+  throw vehicle::InputError(
+      fmt::format("the disks differ at position {}, so {} has a segment of another run; move that disk away, "
+                  "and its computer is refilled from the others",
+                  *position, fmt::join(suspects, " or ")));
+}
+
 void UnmarkedDisks::finish() {
+  compare_with_each_other();
   for (UnmarkedDisk& disk : disks_) disk.finish(eras);
 }
 

@@ -94,6 +94,7 @@ class UnmarkedDisk {
 
   void compare(record::Position position, const record::HistoryEntry& delivered);
   void finish(KnownEras& eras);
+  [[nodiscard]] const std::filesystem::path& folder() const { return disk_; }
 
  private:
   void advance();
@@ -129,6 +130,8 @@ class UnmarkedDisks final : public record::Observer {
   KnownEras eras;
 
  private:
+  void compare_with_each_other() const;
+
   std::vector<UnmarkedDisk> disks_;
   std::vector<UnmarkedDisk> marked_;
 };

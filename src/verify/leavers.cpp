@@ -15,6 +15,7 @@ void Leavers::on_fault(const record::Fault& fault) {
     reported_ &= ~only(fault.node);
   }
   if (fault.kind == FaultKind::switch_off) switched_off_ |= only(fault.node);
+  if (fault.kind == FaultKind::switch_off) context_->switched_off_at[fault.node] = fault.at;
   if (fault.kind == FaultKind::restart) switched_off_ &= ~only(fault.node);
   if (fault.kind == FaultKind::left) left_ |= only(fault.node);
   if (fault.kind == FaultKind::restart) left_ &= ~only(fault.node);

@@ -1,6 +1,7 @@
 """Sweeps over a gateway's pace and a pair's hand-over, judged by what the device sent and received."""
 
 import json
+import re
 
 import pytest
 from known import known_breach
@@ -352,3 +353,42 @@ def test_the_checker_sees_a_leaver_that_stays_for_its_readings(fly, checks_faile
     history = fly(SPEED + "period_ms = 1", duration_s=0.5)
     history.append({"ev": "fault", "t": 100_000, "kind": "leave", "node": "gw-a"})
     assert checks_failed_by(history) == {"leave-stayed"}
+
+
+TWO_SEGMENTS = NODES.replace(
+    "}]\nnode = [",
+    """}, {name = "stars", gateways = ["gw-a", "gw-b"]}]
+node = [{name = "tracker", segment = "stars"},""",
+)
+STARS = 'name = "stars", sender = "tracker", class = "control", bytes = 8, can_id = 0x181, period_ms = 5'
+HEALTH = 'name = "health", sender = "gw-a", class = "control", bytes = 1, period_ms = 30'
+
+
+def test_one_pair_serves_two_segments_through_a_takeover(fly):
+    streams = f"{STARS}}}, {{{TORQUE}period_ms = 2"
+    history = fly(streams, fault("crash", "gw-a", 100), duration_s=0.2, nodes=TWO_SEGMENTS)
+    assert set_points(history) == list(range(100)) and len(delivered(history, "stars")) >= 38
+
+
+@pytest.mark.parametrize(
+    "nodes, more", [(NODES, HEALTH), (TWO_SEGMENTS, f"{HEALTH}}}, {{{STARS}")], ids=["one", "two"]
+)
+def test_a_gateway_with_a_stream_of_its_own_leaves(fly, nodes, more):
+    for at in range(100, 130, 6):
+        history = fly(
+            f"{SPEED}period_ms = 2}}, {{{more}", fault("leave", "gw-a", at), duration_s=0.6, nodes=nodes
+        )
+        (left,) = [line["t"] / 1000 for line in history if line.get("kind") == "left"]
+        assert left < at + 150
+
+
+@pytest.mark.parametrize(
+    "old, new", [("0x201", "0x202"), ('"gw-a", "gw-b"', '"gw-b", "gw-a"'), ("true", "false")]
+)
+def test_another_table_of_a_segment_is_another_plan(kestrel, tmp_path, old, new):
+    text = f"{NODES}stream = [{{{TORQUE}period_ms = 10, repeat = true}}]"
+    plans = set()
+    for vehicle in text, text.replace(old, new):
+        (tmp_path / "vehicle.toml").write_text(vehicle)
+        plans.add(re.search(r"fingerprint = \w+", kestrel("plan", tmp_path / "vehicle.toml").stdout)[0])
+    assert len(plans) == 2

@@ -192,3 +192,10 @@ def test_a_sender_that_is_killed_on_a_full_disk_is_not_blamed(bench, kestrel):
     assert (
         "the history of gw may be missing" in kestrel("check", bench(script, VEHICLE + stream) / "run").stdout
     )
+
+
+def test_a_sensor_with_an_earlier_runs_folder_takes_the_new_runs_time(bench):
+    stream = '[[stream]]\nname = "x"\nsender = "gw"\nclass = "control"\nbytes = 8\nperiod_ms = 20\n'
+    script = """start $all; sleep 1; stop KILL $all; sleep 100
+        dir=new; start $computers; dir=run; start gw; sleep 1.5; stop KILL $all"""
+    assert (bench(script, VEHICLE + stream) / "run/nodes/gw/life-2.jsonl").read_text().count('"submit"') > 30

@@ -104,3 +104,21 @@ kestrel.run(Hangs())"""
     assert (out / "ends").read_text().split() == ["137", "1"]
     (failure,) = json.loads(kestrel("check", out / "run", "--json", status=1).stdout)["program_failures"]
     assert (failure["life"], failure["cause"]) == (2, "hang")
+
+
+def test_what_is_unsent_at_an_orderly_stop_may_be_refused(binary, kestrel, history_of, tmp_path):
+    stream = '[[stream]]\nname = "x"\nsender = "gw"\nclass = "bulk"\nbytes = 64\nperiod_ms = 600\nburst = 8\n'
+    program = """import os, signal, kestrel
+class Stops(kestrel.Application):
+    def on_view(self, view):
+        self.node.set_timer(self.node.now_ns + 500 * kestrel.MS)
+    def on_timer(self):
+        for count in range(8): self.node.submit("x", bytes([count] * 64))
+        os.kill(os.getpid(), signal.SIGTERM)
+kestrel.run(Stops())"""
+    vehicle = VEHICLE.replace('{name = "gw"}', '{name = "gw", program = ["python3", "/in/program.py"]}')
+    out = run_on_bench(
+        binary, tmp_path, "start $all; wait $!; sleep 0.3; stop TERM $computers", vehicle + stream, program
+    )
+    assert any(line["ev"] == "refuse" and line["stream"] == "x" for line in history_of(out / "run"))
+    kestrel("check", out / "run")

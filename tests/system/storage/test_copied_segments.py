@@ -42,6 +42,17 @@ def test_labels_that_list_no_blocks_have_the_disk_held_against_the_record(kestre
     kestrel("run", six, *QUICK, "--resume", "--out", run, status=2 if copied else 0)
 
 
+@pytest.mark.parametrize("copied", [False, True])
+def test_where_the_record_is_dropped_such_disks_are_held_against_each_other(kestrel, six, tmp_path, copied):
+    kestrel("run", six, "--in-process", "--duration", 6, "--keep", 1, "--out", tmp_path)
+    for label in tmp_path.glob("disks/*/0*.lineage"):
+        label.write_bytes(label.read_bytes().splitlines(keepends=True)[0])
+    if copied:
+        forge_entry(tmp_path / SEGMENT)
+    said = kestrel("run", six, *QUICK, "--resume", "--out", tmp_path, status=2 if copied else 0).stderr
+    assert ("node-00 has a segment of another run" in said) == copied
+
+
 def test_damage_to_a_labels_list_disowns_nothing(kestrel, six, tmp_path):
     kestrel("run", six, *QUICK, "--out", tmp_path)
     label = (tmp_path / SEGMENT).with_suffix(".lineage")
