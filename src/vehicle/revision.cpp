@@ -84,8 +84,16 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
           kMaxStreams);
 }
 
+// They go with the plant, which may change.
+std::vector<Segment> without_wirings(std::vector<Segment> segments) {
+  for (Segment& segment : segments) {
+    for (Mapping& mapping : segment.mappings) mapping.wirings = {};
+  }
+  return segments;
+}
+
 // The record is judged by its latest vehicle, so each frame on a segment must keep its meaning.
-void keep_segments(const Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
+void keep_segments(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
   std::vector<Segment> segments = next.segments;
   for (Segment& segment : segments) {
     for (NodeId& node : segment.gateways) node = merged.find_node(next.nodes[node].name).value();
@@ -101,8 +109,10 @@ void keep_segments(const Vehicle& merged, const Vehicle& earlier, const Vehicle&
   const auto keeps_ids = [&](const Segment& segment) {
     return std::ranges::all_of(segment.mappings, keeps_id);
   };
-  require(segments == earlier.segments && std::ranges::all_of(segments, keeps_ids),
+  require(without_wirings(segments) == without_wirings(earlier.segments) &&
+              std::ranges::all_of(segments, keeps_ids),
           "a segment, its devices or the streams that cross it have changed");
+  merged.segments = std::move(segments);
 }
 
 // A stream or a node keeps the priority that its file was proved with. That needs no rank if the places
