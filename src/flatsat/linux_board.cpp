@@ -35,7 +35,7 @@ firmware::Input LinuxBoard::wait(Nanos until) {
     const Nanos heard_at = segments_.peek();
     if (!stops && !next_) next_ = read();
     const Nanos before = due_;
-    const Nanos now = read_clock();
+    const Nanos now = read_clock(heard_at);
     if (stops) {
       record_.add(record::Fault{.at = now, .kind = record::FaultKind::switch_off});
       return {now, {}, Kind::switch_off};
@@ -86,13 +86,15 @@ bool LinuxBoard::sleep(Nanos now, Nanos until) {
   return files_[1].revents != 0 && stop_.take();
 }
 
-Nanos LinuxBoard::read_clock() {
+Nanos LinuxBoard::read_clock(Nanos heard_at) {
   const Nanos now = socketcan::steady_now();
+  // A segment's frame should have ended its sleep.
+  const Nanos called_at = std::min(due_, std::max(heard_at, std::exchange(clock_read_at_, now)));
   if (now >= due_ + pause_) {
     record_.add(record::Fault{.at = due_, .until = now, .kind = record::FaultKind::pause});
     segments_.on_long_stall();
-  } else if (now > due_ + reaction_) {
-    segments_.note_short_stall(due_, now);
+  } else if (now > called_at + reaction_) {
+    segments_.note_short_stall(called_at, now);
   }
   note(off_the_bus_.go_on(now));
   note(disk_fails_.go_on(now));

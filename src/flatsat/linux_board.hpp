@@ -38,7 +38,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   // A socket shows only frames that have ended.
   [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return {last_event_, false}; }
 
-  Nanos read_clock();
+  Nanos read_clock(Nanos heard_at);
   void write();
   std::optional<can::Event> read();
   void note(const std::optional<record::Fault>& fault);
@@ -63,6 +63,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   LastingFault disk_fails_;
   std::uint32_t told_losses_ = 0;
   Nanos last_event_ = kLongAgo;
+  Nanos clock_read_at_ = kNever;
   Nanos due_ = kNever;  // by when it should next read the clock
 };
 

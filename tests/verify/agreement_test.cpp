@@ -458,6 +458,14 @@ TEST_F(Durability, TheLogMayDropOnlyWhatIsPastTheRetentionLimit) {
   EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
 }
 
+TEST_F(Durability, WhatWasDroppedWithoutAWordIsNotJudged) {
+  vehicle().hardware.disk_retention = 1ms;
+  EXPECT_FALSE(judge().dropped_unread);
+  retained_from = 6;
+  log.erase(log.begin(), log.find(retained_from));
+  EXPECT_TRUE(judge().dropped_unread);
+}
+
 TEST_F(Durability, ADropThatCameTooSoonCountsThoughItIsDueByTheEnd) {
   holdings.push_back({now, 0, 6, kFcA, record::Holding::Kind::dropped});
   traffic(1s);

@@ -314,6 +314,14 @@ def test_each_command_is_written_once_and_in_order_at_a_takeover(fly, kind, stan
         assert kind == "pause" or len(got) == 150
 
 
+def test_a_gateway_that_was_cut_off_in_a_stall_writes_no_old_command(fly):
+    nodes = re.sub(r'  {name = "fc-[bc]".*\n', "", SLOW).replace("crashes = 1", "crashes = 0")
+    for cut in range(102, 112):
+        faults = fault("pause", "gw-a", 100, for_ms=50), fault("link_down", "gw-a", cut, for_ms=100)
+        history = fly(TORQUE + "period_ms = 40, offset_ms = 21", *faults, duration_s=0.28, nodes=nodes)
+        assert set_points(history) == list(range(7))
+
+
 def test_frequent_readings_do_not_put_off_the_inherited_commands(fly):
     streams = TORQUE + "period_ms = 3}, {" + SPEED + "period_ms = 2"
     assert set_points(fly(streams, fault("crash", "gw-a", 99), duration_s=0.3, nodes=SLOW)) == list(

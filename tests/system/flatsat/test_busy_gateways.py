@@ -44,3 +44,21 @@ def test_a_gateway_is_not_blamed_for_stalls_of_less_than_a_beat(binary, kestrel,
     kestrel("check", out / "run")
     stalls = [line for line in history_of(out / "run") if line.get("kind") == "pause" and "segment" in line]
     assert len(stalls) > 20
+
+
+def test_nor_for_a_stall_between_a_command_and_its_echo(binary, kestrel, tmp_path):
+    hog = """import os, time, _socket
+bus = _socket.socket(_socket.AF_CAN, _socket.SOCK_RAW, _socket.CAN_RAW)
+bus.bind(("vcan1",))
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+for step in range(40):
+    bus.recv(16)
+    until = time.monotonic() + 0.008 + step * 0.00006
+    while time.monotonic() < until: pass"""
+    script = "start $all; sleep 0.5; python3 /in/program.py || exit 1; stop KILL $all"
+    # On a slow bus a node sleeps for longer than a command to a fast segment may take.
+    vehicle = "bitrate = 125_000" + ONE_GATEWAY.replace("gateways =", "bitrate = 1_000_000, gateways =")
+    vehicle = vehicle.replace("reaction_us = 1000", "reaction_us = 400").replace(
+        "control = 30", "control = 100"
+    )
+    kestrel("check", run_on_bench(binary, tmp_path, script, vehicle, hog) / "run")
