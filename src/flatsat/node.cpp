@@ -84,7 +84,7 @@ bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan
 // and a guess serves only to found a group.
 std::optional<Nanos> battery_offset(const LifeRecord& record, const Disk& disk,
                                     const socketcan::Interface& interface, const core::Plan& plan) {
-  if (!disk.log) return std::nullopt;
+  if (!disk.log) return record.battery_offset();
   if (record.battery_offset() && !disk::is_empty(*disk.medium)) return record.battery_offset();
   const std::optional<Nanos> guess =
       record.battery_offset() ? record.battery_offset() : record.guessed_offset();
