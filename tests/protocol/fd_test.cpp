@@ -165,6 +165,20 @@ TEST(Fd, AJoinerGetsBackEachFrameThatHasPassedWithItsWholeFold) {
   }
 }
 
+// As if the gates had failed to destroy a frame whose FDF bit was misread. Even its own fold is void.
+TEST(Fd, NoClassicFrameIsTakenForData) {
+  for (const int size : {0, 1, 4, 8, 12, 60}) {
+    for (const bool is_long : {false, true}) {
+      OneStream one(size, 64);
+      const OneStream::Sent sent = one.frame({.is_long = is_long}, std::vector<std::uint8_t>(size, 7));
+      can::Frame classic = sent.frame;
+      for (classic.dlc = 0; classic.dlc < 16; ++classic.dlc)
+        EXPECT_FALSE(one.machine.take(decode(one.plan, classic), classic).taken) << size;
+      EXPECT_TRUE(one.take(sent).taken) << size;
+    }
+  }
+}
+
 TEST(Fd, AVouchHas56BitsOfHash) {
   const Sealed form = vouch_form(vehicle::default_framing(2));
   EXPECT_EQ(8 * form.size - form.value_bits, 56);
