@@ -22,10 +22,12 @@ struct Saving {
 };
 constexpr double kLeastRelief = 0.005;
 constexpr double kOverstrained = 0.92;
+constexpr double kFailing = 0.97;  // from here on many runs miss deadlines without a fault
 constexpr auto kSavings = std::to_array<Saving>({
     {&Choices::beats_wait, kStrained},             // slower messages take up to half a beat longer
     {&Choices::urgent_data_waits, kOverstrained},  // urgent messages have less time left for faults
     {&Choices::rare_life_signs, kOverstrained},    // and so has a removal
+    {&Choices::more_short_forms, kFailing},        // snapshots are longer
 });
 
 }  // namespace
@@ -52,6 +54,26 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     const double eased = strain_with(choices);
     choices.*choice = eased + kLeastRelief <= strain;
     if (choices.*choice) strain = eased;
+  }
+  if (vehicle.hardware.is_stock()) return choices;
+  // The last resort is a longer beat, which lengthens every timeout. Each of these either divides the time
+  // that a removal counts, or keeps some beats on the ticks.
+  const Nanos usual = beat_of(vehicle);
+  const Nanos counted =
+      vehicle.bound.removal - std::min(plain.plan_.timing.confirm, vehicle.bound.removal / 4);
+  for (const Nanos beat : {counted / 6, usual * 4 / 3, counted / 5, counted / 4, counted / 3, 2 * usual}) {
+    if (strain <= kFailing || beat <= usual || beat > std::min(counted / 3, 2 * usual)) continue;
+    Choices tried = choices;
+    tried.beat = std::chrono::floor<std::chrono::microseconds>(beat);
+    tried.beats_wait = tried.rare_life_signs = true;
+    if (const double eased = strain_with(tried); eased + kLeastRelief <= strain) {
+      choices = tried;
+      strain = eased;
+    }
+  }
+  if (strain > kFailing && !choices.musters) {
+    choices.long_musters = true;
+    choices.musters = CoreLayout(vehicle, choices).gains_by_musters(vehicle, choices);
   }
   return choices;
 }

@@ -15,6 +15,7 @@ using vehicle::Vehicle;
 // so few that the snapshot is small anyway.
 constexpr int kRarestShortFrame = 150'000;
 constexpr int kRarestAmongFew = 500'000;
+constexpr int kRarestIfStrained = 2'000'000;
 constexpr std::size_t kFewStreams = 128;
 constexpr int kShortLap = 20'000;
 constexpr int kMostIdsForGaps = 3;    // in each turn
@@ -41,7 +42,7 @@ std::vector<StreamId> CoreLayout::busiest_first(const Vehicle& vehicle) const {
 
 // The streams with the most frames get a short form, for as long as the identifiers last. One that sends its
 // frames back to back has more turns, since it must reload after each round.
-void CoreLayout::choose_forms(const Vehicle& vehicle) {
+void CoreLayout::choose_forms(const Vehicle& vehicle, bool strained) {
   const int urgent = static_cast<int>(std::ranges::count_if(streams_, is_urgent));
   const int needed = 1 + count_of(Kind::objection, plan_) + urgent;
   const int first_vouch = std::max<int>(kFirstVouchId, needed);
@@ -50,7 +51,8 @@ void CoreLayout::choose_forms(const Vehicle& vehicle) {
     spare_ids_[0] -= count_of(static_cast<Kind>(kind), plan_);
   // A stream that takes identifiers of its own may also cut short the sharing of another.
   spare_ids_[0] -= static_cast<int>(streams_.size() / kStreamsToAnId + vehicle.classes.size());
-  const int rarest = streams_.size() <= kFewStreams ? kRarestAmongFew : kRarestShortFrame;
+  const int usual = streams_.size() <= kFewStreams ? kRarestAmongFew : kRarestShortFrame;
+  const int rarest = strained ? kRarestIfStrained : usual;
   for (const StreamId id : busiest_first(vehicle)) {
     StreamPlan& s = streams_[id];
     const Stream& stream = vehicle.streams[id];

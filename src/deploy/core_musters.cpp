@@ -53,8 +53,9 @@ bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle, Choices choic
   const bool is_quick = plan.majority() > 1 &&
                         t.reaction < std::min(plan.musters.length, least_vouch_bits(plan.framing) * t.bit);
   const bool in_one_window = vehicle.bound.window >= kCallBeats * t.beat;
-  return plan.musters.nodes != 0 && is_quick && in_one_window && fits_in_a_beat(vehicle, plan) &&
-         with.demand() + kLeastGain <= demand() && with.upkeep() + kLeastUpkeepSaved <= upkeep();
+  return plan.musters.nodes != 0 && is_quick && in_one_window &&
+         (choices.long_musters || fits_in_a_beat(vehicle, plan)) && with.demand() + kLeastGain <= demand() &&
+         with.upkeep() + kLeastUpkeepSaved <= upkeep();
 }
 
 // A computer's gates answer in roll calls instead. And whatever its gates answer, a silent babbler must be

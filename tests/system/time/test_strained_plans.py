@@ -84,3 +84,35 @@ def test_the_last_fd_frame_of_a_message_is_no_longer_than_it_need_be(kestrel, tm
     vehicle = vehicle_of(tmp_path, 3, 3, {"bulk": 200}, streams, data_bitrate=2_000_000)
     sent = [len(payload) // 2 for label, payload in frames_of(kestrel, vehicle, 0.095) if label == "data"]
     assert sent == lengths * 10
+
+
+def nine_computers(folder, period_ms):
+    tick = {"class": "attitude", "period_ms": 5, "offset_ms": 0}
+    bulk = [{"class": "bulk", "period_ms": period_ms + i / 100} for i in range(10)]
+    return vehicle_of(folder, 9, 9, {"attitude": 2, "bulk": 200}, [tick, *bulk])
+
+
+@pytest.mark.parametrize("period_ms, longer", [(3, False), (1.31, True)])
+def test_beats_are_longer_only_if_the_bus_has_no_time_for_them(kestrel, tmp_path, period_ms, longer):
+    vehicle = nine_computers(tmp_path, period_ms)
+    beats = [label for label, _ in frames_of(kestrel, vehicle, 2)].count("beat") / 5
+    due = 400 if longer else 800
+    assert 0.95 * due < beats < 1.2 * due  # a sixth computer may be too late to take its vouch back
+
+
+def test_long_beats_still_remove_a_crashed_computer_in_time(simulate, tmp_path):
+    vehicle = nine_computers(tmp_path, 1.31)
+    crash = {"kind": "crash", "node": "leader", "at_ms": 50, "every_ms": 301, "restart_after_ms": 40}
+    scenario = tmp_path / "crashes.toml"
+    scenario.write_text(cases.to_toml({"duration_s": 2, "fault": [crash]}))
+    assert 10_000 < simulate(vehicle, scenario)["max_removal_us"] <= 20_000
+
+
+def test_rare_streams_get_short_identifiers_if_the_bus_needs_that(kestrel, tmp_path):
+    bulk = [{"class": "bulk", "period_ms": 1.27 + i / 100} for i in range(10)]
+    rare = [{"class": "bulk", "period_ms": 160}] * 250
+    vehicle = vehicle_of(tmp_path, 5, 5, {"bulk": 200}, bulk + rare, data_bitrate=2_000_000)
+    trace = kestrel(
+        "run", vehicle, "--duration", 1, "--in-process", "--trace", "--out", tmp_path / "run"
+    ).stdout
+    assert len(re.findall(r" a \w{8}##\w* +data", trace)) == len(bulk + rare)  # each stream's first
