@@ -46,7 +46,7 @@ In one of 1,000 runs with three chatters, a sender was misled, and rejoined.
 and shut. That excluded a member in 8 of 2,500 drawn runs of `small-frames`. The gates now follow each bus's CRC (`wire/frame_end.hpp`), and where only one carried a whole frame they name the other.
 Other flips had both buses named for ever, so after such an error the less sure nodes fall silent. **Cost.** 103 LUTs and 48 flip-flops. About one bit in 500,000 looks like a frame's end by chance, which can cost one wrong blame.
 
-**Open.** Wrong bits that reach into the error frame spoil the naming itself, and can cost Kestrel-9's attitude its deadline. The expected failure is `test_wrong_bits_that_reach_into_the_error_frame_cost_no_deadline`.
+Wrong bits that reach into the error frame spoilt the naming itself: see [its entry](a-bad-cable-escapes-blame.md).
 
 **Tests.** `test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out`, `test_a_bus_with_two_wrong_bits…` and `OneBadMedium.WithSeveralWrongBitsInEveryFrame`, whose limit was 50 frames and is 12.
 `test_a_version_that_the_controller_has_not_judged…`, `test_a_version_that_outlasts_the_true_frame…` and `test_wrong_bits_that_get_both_buses_named…` show the later fix.

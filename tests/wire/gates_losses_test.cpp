@@ -3,6 +3,7 @@
 // longer.
 #include <gtest/gtest.h>
 
+#include "can/any_bits.hpp"
 #include "channel_rig.hpp"
 #include "variants.hpp"
 #include "vehicle/random.hpp"
@@ -127,6 +128,29 @@ Cost worst(Failure failure, int omissions, const Variant& channel) {
     }
   }
   return most;
+}
+
+// The climbs always have several senders, and draw each attempt's flip afresh.
+TEST(OneFlipInEveryAttempt, CostsALoneSenderNoMoreThanTheAnalysisAllows) {
+  for (const Variant& channel : kVariants) {
+    const can::AnyFrame frame = nth_frame(0, 1, channel);
+    int most = 0;
+    for (int bit = 0; bit < can::shape_of(frame).bits; ++bit) {
+      for (const NodeSet seen_by : {kAll, only(0), only(1), only(0) | only(1), kAll & ~only(0)}) {
+        ChannelRig rig(kNodes, 0b00111, {}, 1, {.muster = channel.muster}, channel.data_ratio);
+        rig.run_to(20);
+        int attempts = 0;
+        rig.wire.inject(1, Flip{0, kAll, [&](const can::Frame&) { return ++attempts < 0; }});
+        for (int nth = 1; nth < kAttempts / 2; ++nth)
+          rig.wire.inject(1, Flip{bit, seen_by, [&, nth](const can::Frame&) { return attempts == nth; }});
+        rig.send(0, frame);
+        EXPECT_TRUE(rig.drain(kAll, 10 * kRunBits) && rig.agree(kAll));
+        EXPECT_LE(rig.most_lost(), 4 * 2 + 4 - 2) << channel.name << ", bit " << bit << " at " << seen_by;
+        most = std::max(most, rig.most_lost());
+      }
+    }
+    EXPECT_GE(most, GateRules{}.blames);
+  }
 }
 
 class OneFailureOfAMedium : public testing::TestWithParam<std::tuple<Failure, int, Variant>> {};

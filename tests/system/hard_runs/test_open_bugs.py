@@ -34,7 +34,6 @@ BUGS = {
     "stock-refill-is-late": (["recovery/refill-time"], []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
-    "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }
 
 

@@ -119,13 +119,19 @@ def test_wrong_bits_that_get_both_buses_named_stop_nothing(fly, six, bits, bus):
     assert summary["share_within_bound"] == 1 and summary["max_latency_us"]["attitude"] < 2000
 
 
-@pytest.mark.known_failure(
-    "K49: the wrong bits spoil the naming too", "timeliness/deadline", "timeliness/refused"
-)
 def test_wrong_bits_that_reach_into_the_error_frame_cost_no_deadline(fly, root):
     at_one_node = [(bit, "tank-2") for bit in (4, 5, 19, 28, 56)]
     for bits, seed in itertools.product([at_one_node, [(-10, "mag-1"), (-1, "power-2")]], range(1, 9)):
         flips = in_every_frame(bits, at_ms=4 + seed / 7)
-        summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.03, seed=seed, judged=False)
+        summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.03, seed=seed)
+        assert summary["share_within_bound"] == 1
+        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+
+
+@pytest.mark.known_failure("K49: the sound bus is named", "timeliness/deadline", "timeliness/flagged-late")
+def test_a_bus_that_also_hides_the_acknowledgement_costs_no_deadline(fly, root):
+    for seed in range(580, 620):
+        flips = in_every_frame([(bit, "imu-b") for bit in (-9, 44, 14)], "a", at_ms=4 + seed % 9 / 7)
+        summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.014, seed=seed, judged=False)
         with known_breach():
             assert summary["max_latency_within_bound_us"]["attitude"] <= 2000

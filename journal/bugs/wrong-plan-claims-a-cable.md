@@ -1,0 +1,19 @@
+# wrong-plan-claims-a-cable (K47, K48; partly open)
+
+**Found by** campaigns.
+
+**How it showed.** A computer that had the wrong plan, or could not send, was left with cable a. A healthy node was left with b, and lost its membership.
+
+**Cause.** Each said in the roll call that it needed its cable, and of two needed cables the gates always kept a.
+
+**Fix.** A node that needs a cable also says whether it is *firm*: any but an absent computer is. The gates keep b if only b has a firm claim. The answer uses the slot for `lost`, which means nothing on a cable that has a majority, so roll calls are no longer.
+A standing choice of a moves only after two such calls, since one flip can erase the bit.
+
+**Wrong guesses.** An absent computer cannot just stop saying what it needs: a healthy one that has restarted is absent too, and must be able to reopen a shut cable.
+And at first firmness followed presence. A restarted computer then became present later and moved the choice, which excluded a node in 3 of 4,000 campaign runs. Now it holds for a whole series of roll calls.
+
+**Cost.** Two flip-flops.
+
+**Open.** A sensor has no presence, so one that is bus-off or has the wrong plan still claims its cable: `case.two-verdicts`. Without a guardian, so does a paused computer.
+
+**Tests.** `test_a_computer_with_the_wrong_plan_takes_no_cable_from_a_member` and `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
