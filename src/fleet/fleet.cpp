@@ -13,9 +13,11 @@
 #include "junit/junit.hpp"
 #include "link/launcher.hpp"
 #include "os/held_folder.hpp"
+#include "record/reader.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/progress_line.hpp"
 #include "store/run_folder.hpp"
+#include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet {
@@ -28,6 +30,25 @@ std::span<Item> shared_array(std::size_t count) {
                         MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) link::checked(-1, "mmap");
   return {static_cast<Item*>(memory), count};
+}
+
+shard::Json summary_in(const std::filesystem::path& run) {
+  return shard::Json::parse(vehicle::read_text(run / "summary.json"));
+}
+
+std::multiset<std::string> programs_in(const record::Provenance& provenance) {
+  std::multiset<std::string> hashes;
+  for (const record::Input& input : provenance.inputs) {
+    if (input.role == "program") hashes.insert(input.sha256);
+  }
+  return hashes;
+}
+
+// The ledger does not tell, since a fleet that never took off brings the earlier one's runs back.
+bool had_other_programs(const std::filesystem::path& run, const Member& member) try {
+  return programs_in(record::Reader(run).info().provenance) != programs_in(member.options.provenance);
+} catch (const vehicle::InputError&) {
+  return false;
 }
 
 class Fleet {
@@ -47,17 +68,16 @@ class Fleet {
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
       const shard::Earlier again = spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume;
-      const bool ran_before = exists(shard::ledger_of(spec.folder, *spec.shard));
       ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again,
                       spec.resume ? next_resume(spec, items_) : shard::Resumes{});
       items_ = ledger_->pending();
-      if (ran_before && !spec.resume && again == shard::Earlier::resume) keep_unlisted_failures();
+      if (ledger_->ran_before() && !spec.resume) keep_unlisted_failures();
       merged_.results = ledger_->results();
       for (const auto& [item, summary] : merged_.results) {
         if (finished_line(item, summary).state != State::finished)
           merged_.missing.push_back(folder_name(item));
       }
-      if (!merged_.results.empty())
+      if (!merged_.results.empty() && !spec.has_programs)
         fmt::print(stderr, "kestrel: {} vehicles finished before, and are not run again\n",
                    merged_.results.size());
     }
@@ -121,13 +141,24 @@ class Fleet {
     return spec_.folder / folder_name(item);
   }
 
-  // A kill may have kept a failure out of the ledger, and a fresh flight would hide it.
+  // A fresh flight would hide them. A kill keeps one out of the ledger, and with programs that begins empty.
   void keep_unlisted_failures() {
     std::erase_if(items_, [&](std::uint64_t item) {
-      const Line last = judged_line(item, folder_of(item));
-      if (!last.failed()) return false;
-      merged_.missing.push_back(folder_name(item));
-      failed_without_result_[folder_name(item)] = last.verdict();
+      const std::filesystem::path run = folder_of(item);
+      const Line last = judged_line(item, run);
+      if (!last.failed() || had_other_programs(run, spec_.member(static_cast<int>(item)))) return false;
+      fmt::print(
+          stderr,
+          "kestrel: {} failed before, and is not flown again. To fly it afresh, choose another --out\n",
+          run.string());
+      if (last.state == State::no_result) {
+        merged_.missing.push_back(folder_name(item));
+        failed_without_result_[folder_name(item)] = last.verdict();
+      } else if (last.state == State::finished) {
+        ledger_.value().record(item, summary_in(run));
+      } else {
+        ledger_.value().record_cut_short(item, summary_in(run));
+      }
       return true;
     });
   }
@@ -169,7 +200,7 @@ class Fleet {
       announce(item, "ended with no result");
       return true;
     }
-    const auto summary = shard::Json::parse(vehicle::read_text(folder_of(item) / "summary.json"));
+    const shard::Json summary = summary_in(folder_of(item));
     merged_.results[item] = summary;
     const Line line = finished_line(item, summary);
     if (line.failed()) announce(item, line.verdict());

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "fleet/fleet.hpp"
+#include "fleet/roll.hpp"
 #include "junit/junit.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -33,6 +34,15 @@ void add_verdicts(Json& fleet, const Json& run) {
   fleet["version"] = run.at("version");
   for (const Json& input : run.at("inputs")) {
     if (std::ranges::count(fleet["inputs"], input) == 0) fleet["inputs"].push_back(input);
+  }
+}
+
+// Of a vehicle that has no result. Each promise that it broke counts as one violation.
+void add_failure(Json& fleet, const std::string& vehicle, const std::string& verdict) {
+  fleet["failed_without_result"][vehicle] = verdict;
+  for (const std::string& promise : broken_in(verdict)) {
+    fleet["promises"][promise]["verdict"] = "broken";
+    add(fleet["violations"], 1);
   }
 }
 
@@ -148,7 +158,7 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
                      std::optional<double> wall_s, const Verdicts& failed_without_result) {
   Json fleet = summarize(merged);
   if (wall_s) fleet["wall_s"] = *wall_s;
-  if (!failed_without_result.empty()) fleet["failed_without_result"] = failed_without_result;
+  for (const auto& [name, verdict] : failed_without_result) add_failure(fleet, name, verdict);
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 

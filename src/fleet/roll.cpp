@@ -22,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 using shard::Json;
 
+constexpr std::string_view kBroken = "BROKEN: ";
+
 // Empty if no fleet process listens there, or if it ends meanwhile.
 Roll ask_for_roll(const fs::path& desk) {
   try {
@@ -77,11 +79,21 @@ std::string name_of(State state) { return Json(state); }
 
 std::string Line::verdict(bool with_troubles) const {
   std::vector<std::string> parts;
-  if (!broken.empty()) parts.push_back(fmt::format("BROKEN: {}", fmt::join(broken, ", ")));
+  if (!broken.empty()) parts.push_back(fmt::format("{}{}", kBroken, fmt::join(broken, ", ")));
   if (program_failed) parts.emplace_back("PROGRAM FAILED");
   if (state == State::cut_short) parts.emplace_back("INCOMPLETE");
   if (with_troubles) std::ranges::copy(troubles, std::back_inserter(parts));
   return parts.empty() ? "ok" : fmt::to_string(fmt::join(parts, "; "));
+}
+
+std::vector<std::string> broken_in(std::string_view verdict) {
+  if (!verdict.starts_with(kBroken)) return {};
+  verdict = verdict.substr(0, verdict.find_first_of(";:", kBroken.size()));
+  std::vector<std::string> broken;
+  for (const std::string_view promise : verify::kPromiseNames) {
+    if (verdict.find(promise) != std::string_view::npos) broken.emplace_back(promise);
+  }
+  return broken;
 }
 
 Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress) {

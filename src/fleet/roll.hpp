@@ -48,6 +48,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, refused,
                                    program_failed, troubles, gauges, silence_s, members, nodes, leader,
                                    held_by, machine, standby)
 
+// The promises that a Line::verdict() names, whatever follows it.
+std::vector<std::string> broken_in(std::string_view verdict);
+
 Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress);
 Line finished_line(std::uint64_t item, const shard::Json& summary);
 // Of a run that is no part of a fleet, from its answer to `status` that long ago.

@@ -90,6 +90,13 @@ void expect_same(const Header& found, const Header& wanted, const fs::path& path
                   path.string(), found.job.kind));
 }
 
+bool is_of_another_job(const fs::path& ledger, const Job& job) try {
+  const std::optional<Header> header = read_ledger(ledger, true).header;
+  return header && header->job != job;
+} catch (const InputError&) {
+  return true;
+}
+
 bool is_finished(const Job& job, Shard shard, const std::set<std::uint64_t>& finished) {
   std::uint64_t item = shard.index - 1;
   while (item < job.items && finished.contains(item)) item += shard.count;
@@ -198,6 +205,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   if (!lock_.try_lock(os::Sharing::alone)) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
+  if (earlier == Earlier::discard && is_of_another_job(path_, job)) ran_before_ = false;
   const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_, unlisted) : Resumes{};
   // New lines must not run on from a torn one.
   fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);

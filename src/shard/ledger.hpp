@@ -66,6 +66,8 @@ class Ledger {
   // This shard's items that had no result when the ledger was opened, rising.
   [[nodiscard]] const std::vector<std::uint64_t>& pending() const { return pending_; }
   [[nodiscard]] const std::map<std::uint64_t, Json>& results() const { return results_; }
+  // Whether it was there before, and not as another job's.
+  [[nodiscard]] bool ran_before() const { return ran_before_; }
   void record(std::uint64_t item, const Json& result);
   // Of an item that failed, and was then cut short. It is not run afresh, but its shard stays unfinished.
   void record_cut_short(std::uint64_t item, const Json& result);
@@ -74,6 +76,7 @@ class Ledger {
   void append(const Json& line);
 
   std::filesystem::path path_;
+  bool ran_before_ = exists(path_);
   os::FileLock lock_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
   std::vector<std::uint64_t> pending_;

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from junitparser import JUnitXml
-from running import Running, await_under_way
+from running import Running, await_under_way, eventually
 from runs import summary_of
 
 
@@ -101,3 +101,32 @@ def test_modules_are_found_beside_the_target_of_a_link_and_in_a_plain_folder(
     vehicle.write_text(vehicle.read_text().replace("heater.py", "heater"))
     kestrel("run", vehicle, "--duration", 0.01, "--out", tmp_path / "run", env=environment)
     assert any(one["file"].endswith("gnc/law.py") for one in summary_of(tmp_path / "run")["inputs"])
+
+
+@pytest.mark.parametrize("end", ["finished", "interrupted", "killed"])
+def test_a_shard_keeps_a_failure_until_its_programs_change(
+    kestrel, binary, heater, environment, tmp_path, end
+):
+    out, flaky = tmp_path / "fleet", tmp_path / "flaky"
+    program = f"def on_view(self, view): self.node.check(not os.path.exists('{flaky}'), 'too hot')"
+    length = ["--duration", 0.1] if end == "finished" else ["--duration", 3000, "--realtime"]
+    words = ["fleet", heater(program), "--vehicles", 1, "--shard", "1/1", "--out", out, *length]
+
+    def fly():
+        with Running(binary, words, out / "vehicle-001", tmp_path / "log", environment) as shard:
+            if end != "finished":
+                shard.run_on(0.6)
+                os.kill(shard.pids()["bus"], signal.SIGKILL if end == "killed" else signal.SIGTERM)
+            return shard.process.wait()
+
+    flaky.touch()
+    assert fly() == 1
+    flaky.unlink()
+    with Running(binary, words, out, tmp_path / "again", environment) as again:
+        eventually(
+            lambda: again.process.poll() is not None or list(out.glob("earlier/*/vehicle-*")), "its choice"
+        )
+        assert again.process.poll() == 1 and "failed before" in again.output()
+    assert "PROGRAM FAILED" in kestrel("merge", out, status=1).stdout
+    heater(program + "  # mended")
+    assert fly() == (0 if end == "finished" else 2)

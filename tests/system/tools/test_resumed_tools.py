@@ -159,6 +159,7 @@ def test_an_interrupted_resume_still_fails_for_a_vehicle_that_it_did_not_reach(
         resumed.process.terminate()
         resumed.wait(1)
     assert "durability" in summary_of(out)["failed_without_result"]["vehicle-002"]
+    assert summary_of(out)["promises"]["durability"]["verdict"] == "broken" and summary_of(out)["violations"]
 
 
 @pytest.mark.parametrize("part", [0, 1])
