@@ -14,14 +14,6 @@ constexpr auto kCheckPeriod = 60s;
 constexpr auto kFirstPatience = 4s;
 constexpr auto kLongestPatience = 64s;
 
-Json state_of(Connection& monitor, const std::string& server) {
-  const Json options{{"server_name", server}, {"accounts", true}, {"streams", true}};
-  Json reply = Json::parse(monitor.request("$SYS.REQ.SERVER.PING.JSZ", text_of(options)));
-  // Any server whose name contains that one may have answered.
-  if (reply["server"]["name"] != server) throw Unavailable("another server answered");
-  return reply["data"];
-}
-
 bool has_list_of_streams(Connection& monitor, const std::string& server, const Json& leader) {
   if (!leader.is_string() || leader == server) return leader == server;
   Json replicas = state_of(monitor, leader)["meta_cluster"]["replicas"];
@@ -65,13 +57,21 @@ void remove_former_servers(Connection& monitor, const std::string& server, const
   }
 }
 
+}  // namespace
+
+Json state_of(Connection& monitor, const std::string& server) {
+  const Json options{{"server_name", server}, {"accounts", true}, {"streams", true}};
+  Json reply = Json::parse(monitor.request("$SYS.REQ.SERVER.PING.JSZ", text_of(options)));
+  // Any server whose name contains that one may have answered.
+  if (reply["server"]["name"] != server) throw Unavailable("another server answered");
+  return reply["data"];
+}
+
 void rest(Clock::duration length, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, length, [] { return false; });
 }
-
-}  // namespace
 
 std::set<std::string> caught_up_among(const std::set<std::string>& servers, const Settings& settings,
                                       const Credentials& credentials, Store store) {

@@ -8,6 +8,10 @@
 
 namespace kestrel::pool {
 
+// What that server says of its streams.
+Json state_of(Connection& monitor, const std::string& server);
+void rest(Clock::duration length, const std::stop_token& stop);
+
 // Those of these that store what is written now. A server's own health check would not do, since it passes
 // one that is stuck.
 std::set<std::string> caught_up_among(const std::set<std::string>& servers, const Settings& settings,

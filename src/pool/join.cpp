@@ -11,6 +11,7 @@
 #include "pool/elections.hpp"
 #include "pool/fitness.hpp"
 #include "pool/health.hpp"
+#include "pool/left_out.hpp"
 #include "pool/server.hpp"
 #include "pool/worker.hpp"
 #include "vehicle/input_error.hpp"
@@ -55,6 +56,8 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
     helpers.emplace_back(
         std::bind_front(help_to_catch_up, server->address(), settings, credentials, Store(*connection)));
     helpers.emplace_back(std::bind_front(take_turns_in_elections, server->address(), credentials));
+    helpers.emplace_back(std::bind_front(watch_for_being_left_out, server->address(), settings, credentials,
+                                         std::bind_front(&Server::ask_to_start_empty, &*server)));
   }
   work(*connection, options, leaving);
   return 0;
@@ -94,8 +97,9 @@ int join(const Settings& settings, const JoinOptions& options) {
     // A server that has met a full disk stores nothing more until it is started again.
     const bool full = is_nearly_full(working.folder);
     const bool has_room_again = std::exchange(was_full, full) && !full;
-    if (!server || !(has_room_again || (server->has_ended() && Clock::now() >= next_start)) || leaving)
-      continue;
+    if (!server || leaving) continue;
+    const bool is_due = (server->has_ended() || server->is_to_start_empty()) && Clock::now() >= next_start;
+    if (!has_room_again && !is_due) continue;
     next_start = Clock::now() + 5s;
     fmt::print(stderr, "starting the server again\n");
     try {

@@ -70,6 +70,7 @@ std::string server_program() {
 
 // It names the machine's boot for as long as the server's files may be unsynced.
 constexpr const char* kInUse = "in-use";
+constexpr const char* kStartEmpty = "start-empty";
 
 std::string this_boot() {
   std::string id;
@@ -150,7 +151,11 @@ void Server::start(const Credentials& credentials) {
   stop();
   fs::create_directories(folder_);
   fs::permissions(folder_, fs::perms::owner_all);
-  if (may_be_torn(folder_)) {
+  if (is_to_start_empty()) {
+    fmt::print(stderr, "the other servers have gone on without this one, so it starts without its files\n");
+    fs::remove_all(folder_ / "jetstream");
+    fs::remove(folder_ / kStartEmpty);
+  } else if (may_be_torn(folder_)) {
     fmt::print(stderr, "a power loss may have damaged the server's files, so it starts without them\n");
     fs::remove_all(folder_ / "jetstream");
   }
@@ -184,6 +189,13 @@ void Server::start(const Credentials& credentials) {
         (all_.size() == 1 || says("Listening for route connections")))
       return;
   }
+}
+
+void Server::ask_to_start_empty() const { std::ofstream(folder_ / kStartEmpty).close(); }
+
+bool Server::is_to_start_empty() const {
+  std::error_code unreadable;
+  return fs::exists(folder_ / kStartEmpty, unreadable);
 }
 
 void Server::stop() {

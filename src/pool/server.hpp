@@ -17,6 +17,9 @@ class Server {
   // Returns once it listens. Throws InputError with its last words if it ends first.
   void start(const Credentials& credentials);
   void stop();
+  // From any process: the next start is to be without the streams' files.
+  void ask_to_start_empty() const;
+  [[nodiscard]] bool is_to_start_empty() const;
   [[nodiscard]] bool has_ended() const { return process_.has_ended(); }
   // As KESTREL_POOL has it.
   [[nodiscard]] const ServerAddress& address() const { return own_; }

@@ -135,3 +135,23 @@ def test_a_server_with_a_new_name_takes_the_place_of_the_old_one(make_pool):
     pool.await_all_up()
     second.die()
     pool.submit("campaign", "--seeds", 1, "--no-shrink").wait(0, 1)
+
+
+def test_a_server_that_alone_has_kept_its_disk_joins_the_others_again(make_pool, tmp_path):
+    pool = make_pool(3, network=can_make_networks())
+    *others, survivor = (machine.start() for machine in pool.servers)
+    pool.await_all_up()
+    survivor.die(disk="kept")
+    # A new pool needs every server once, so the others found theirs beside a stand-in.
+    survivor.folder.rename(tmp_path / "old disk")
+    for machine in others:
+        machine.die()
+    for machine in pool.servers:
+        machine.start()
+    pool.await_all_up()
+    survivor.die()
+    (tmp_path / "old disk").rename(survivor.folder)
+    survivor.start().join.says("the other servers have gone on without this one")
+    pool.await_all_up()
+    pool.servers[1].die()
+    pool.submit("campaign", "--seeds", 2, "--duration", 0.1, "--no-random-faults", "--out", "out").wait(0)
