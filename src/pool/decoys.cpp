@@ -1,7 +1,6 @@
 #include "pool/decoys.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
 
@@ -12,6 +11,10 @@ namespace kestrel::pool {
 namespace fs = std::filesystem;
 
 namespace {
+
+// It lies outside the copy of the submitter's files. Whatever reads it, such as a backup, is no program of
+// the job.
+constexpr const char* kStrangersFile = "bait";
 
 bool may_hold_settings(const fs::path& folder) {
   std::error_code unreadable;
@@ -48,47 +51,45 @@ std::vector<std::string> unsent_files(const Job& job) {
   return unsent;
 }
 
-Decoys::Decoys(const Workplace& place, const std::vector<std::string>& unsent)
-    : place_(place), events_(os::checked(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "inotify_init")) {
-  for (const std::string& file : unsent) {
-    const fs::path decoy = place.copy_of(file);
-    std::error_code in_the_way;
-    for (fs::path above = decoy.parent_path(); !fs::exists(above, in_the_way); above = above.parent_path())
-      made_folders_.insert(above);
-    fs::create_directories(decoy.parent_path(), in_the_way);
-    const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    if (!made) continue;
-    files_.insert(file);
-    // The kernel reports no read of an empty file.
-    os::checked(static_cast<int>(::write(made.get(), "\n", 1)), decoy.c_str());
-  }
-  for (const std::string& file : files_) {
-    const fs::path decoy = place.copy_of(file);
-    folders_[::inotify_add_watch(events_.get(), decoy.parent_path().c_str(),
-                                 IN_ACCESS | IN_CLOSE_NOWRITE | IN_MODIFY | IN_MOVED_TO)] =
-        fs::path(file).parent_path();
-  }
+Decoys::Decoys(const Workplace& place)
+    : place_(place), events_(os::checked(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "inotify_init")) {}
+
+void Decoys::lay(const std::vector<std::string>& unsent) {
+  lay_one(kStrangersFile);
+  for (const std::string& file : unsent) lay_one(file);
 }
 
-Decoys::~Decoys() {
-  std::error_code gone;
-  for (const std::string& file : files_) fs::remove(place_.copy_of(file), gone);
-  for (const fs::path& folder : made_folders_) fs::remove(folder, gone);
+fs::path Decoys::decoy_of(const std::string& file) const {
+  return file == kStrangersFile ? place_.root.parent_path() / file : fs::path(place_.copy_of(file));
 }
 
-void Decoys::require_unread() const {
-  std::set<std::string> unwritten = files_;
-  alignas(inotify_event) std::array<char, 1 << 16> buffer{};
-  for (ssize_t size = 0; (size = ::read(events_.get(), buffer.data(), buffer.size())) > 0;) {
-    for (const char* next = buffer.data(); next < buffer.data() + size;) {
-      const auto& event = *reinterpret_cast<const inotify_event*>(next);
-      next += sizeof event + event.len;
-      if (event.len == 0) continue;
-      const std::string file = folders_.at(event.wd) / static_cast<const char*>(event.name);
-      if (unwritten.erase(file) != 0 && (event.mask & (IN_ACCESS | IN_CLOSE_NOWRITE)) != 0)
-        throw Refused(fmt::format("a program reads {}, which has not travelled; give it to --send", file));
-    }
+void Decoys::lay_one(const std::string& file) {
+  const fs::path decoy = decoy_of(file);
+  std::error_code in_the_way;
+  fs::create_directories(decoy.parent_path(), in_the_way);
+  const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!made) return;
+  // The kernel reports no read of an empty file.
+  os::checked(static_cast<int>(::write(made.get(), "\n", 1)), decoy.c_str());
+  watch(file);
+}
+
+// With one event for each file, the kernel's queue cannot overflow.
+void Decoys::watch(const std::string& file) {
+  const int watch = ::inotify_add_watch(events_.get(), decoy_of(file).c_str(),
+                                        IN_ACCESS | IN_CLOSE_NOWRITE | IN_MODIFY | IN_ONESHOT);
+  if (watch >= 0 || errno != ENOENT) files_[os::checked(watch, "inotify_add_watch")] = file;
+}
+
+std::vector<std::string> Decoys::take_reads() {
+  std::vector<std::string> read;
+  for (inotify_event event{}; ::read(events_.get(), &event, sizeof event) > 0;) {
+    const auto watched = files_.extract(event.wd);
+    if (watched && (event.mask & (IN_ACCESS | IN_CLOSE_NOWRITE)) != 0) read.push_back(watched.mapped());
   }
+  for (const std::string& file : read) watch(file);
+  if (std::ranges::count(read, kStrangersFile) != 0) read.clear();
+  return read;
 }
 
 }  // namespace kestrel::pool

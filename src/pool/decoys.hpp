@@ -1,5 +1,5 @@
-// A program may do without a file that has not travelled, and silently give another result. So while a worker
-// first starts the programs, blank files stand in for those that stayed behind, to show whether any is read.
+// A program may do without a file that has not travelled, and silently give another result. So on a worker,
+// blank files stand in for those that stayed behind, to show whether any is read.
 #pragma once
 
 #include "pool/job.hpp"
@@ -11,20 +11,21 @@ std::vector<std::string> unsent_files(const Job& job);
 
 class Decoys {
  public:
-  Decoys(const Workplace& place, const std::vector<std::string>& unsent);
-  Decoys(const Decoys&) = delete;
-  Decoys& operator=(const Decoys&) = delete;
-  ~Decoys();
+  explicit Decoys(const Workplace& place);
 
-  // Throws Refused if one has been read, unless a program had written it first.
-  void require_unread() const;
+  // Wherever there is no file yet.
+  void lay(const std::vector<std::string>& unsent);
+  // The submitter's files whose decoys have been read since the last call, unless they were written first.
+  std::vector<std::string> take_reads();
 
  private:
+  [[nodiscard]] std::filesystem::path decoy_of(const std::string& file) const;
+  void lay_one(const std::string& file);
+  void watch(const std::string& file);
+
   const Workplace& place_;
   os::Fd events_;
-  std::map<int, std::filesystem::path> folders_;                  // the submitter's, by watch
-  std::set<std::string> files_;                                   // likewise
-  std::set<std::filesystem::path, std::greater<>> made_folders_;  // the deepest first
+  std::map<int, std::string> files_;  // by watch
 };
 
 }  // namespace kestrel::pool

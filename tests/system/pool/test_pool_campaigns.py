@@ -284,9 +284,11 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     shutil.rmtree(rig.folder / "alone")
     pool.start([pool.binary, *rig.campaign, "--out", "alone"], "alone", rig.folder).wait(1)
     needs = "open('extra/tables/gains'); open('extra/logs/today', 'w')"
+    (pool.folder / "distant").touch()
     for seeds, code, cause in (
-        ([1, 2, 3, 4], "assert os.path.exists('extra'); " + needs, "every run failed on the pool"),
-        ([2], needs, "seed-2: a program did not find extra/tables/gains"),
+        ([1, 2, 3, 4], "assert os.path.exists('../distant')", "every run failed on the pool"),
+        ([2], "open('../distant')", "seed-2: a program did not find ../distant"),
+        ([2, 3], needs, "extra/tables/gains, which has not travelled"),
     ):
         for seed in range(1, 5):
             rig.have(seed, code if seed in seeds else "")

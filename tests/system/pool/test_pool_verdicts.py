@@ -131,11 +131,35 @@ def test_files_that_a_program_only_writes_need_not_be_sent(make_pool):
     fleet.command.wait(0)
 
 
-@pytest.mark.known_failure("only the files that a program reads at its start are looked for")
 def test_a_program_that_later_does_without_a_file_has_not_passed(make_pool, tmp_path):
     pool = make_pool()
     pool.servers[0].start()
     fleet = Fleet(pool, "--vehicles", 1, tick="if self.ticks == 500: " + reads_its_settings(tmp_path))
+    fleet.slow.unlink()
+    campaign = "campaign vehicle.toml --seeds 2 --duration 0.6 --no-shrink --no-random-faults".split()
+    for command in fleet.command, pool.submit(*campaign, name="campaign"):
+        command.wait(2)
+        assert "etc/gauge.ini, which has not travelled" in command.output()
+        assert "FAILED" not in command.output()
+
+
+def test_a_program_finds_the_files_that_it_only_tests_for(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / "strict").touch()
+    fleet = Fleet(pool, "--vehicles", 1, tick="assert self.ticks != 500 or not os.path.exists('strict')")
+    fleet.slow.unlink()
+    fleet.command.wait(1)
+
+
+@pytest.mark.known_failure("only files in and under the job's folders have decoys")
+def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tmp_path_factory):
+    pool = make_pool()
+    pool.servers[0].start()
+    beside = tmp_path_factory.mktemp("beside")
+    fleet = Fleet(
+        pool, "--vehicles", 1, start=reads_its_settings(beside).replace("etc/", f"../{beside.name}/etc/")
+    )
     fleet.slow.unlink()
     fleet.command.wait(0, 1, 2)
     with known_breach():

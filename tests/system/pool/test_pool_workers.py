@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pooled_fleets
 import pytest
-from known import known_breach
 from pooled_fleets import GAUGE, VEHICLE, Fleet, is_flying
 from pools import Rig
 from preload import preload
@@ -183,7 +182,6 @@ def test_a_resumed_vehicle_is_followed_through_its_machines_death(make_pool, mon
     assert sorted(follow.output().splitlines()) == sorted(pool.kestrel("history", run).stdout.splitlines())
 
 
-@pytest.mark.known_failure("only a worker's first start of the programs is compared with the submitter's")
 def test_a_file_that_a_worker_loses_during_a_job_fails_no_seed(make_pool):
     pool = make_pool()
     machine = pool.servers[0].start()
@@ -194,5 +192,26 @@ def test_a_file_that_a_worker_loses_during_a_job_fails_no_seed(make_pool):
     next(machine.folder.glob("jobs/**/limits.py")).unlink()
     rig.hold()
     submit.wait(1)
-    with known_breach():
-        assert summary_of(rig.out)["failed_runs"] == 1
+    assert summary_of(rig.out)["failed_runs"] == 1
+
+
+@pytest.mark.parametrize("stranger", ["deletes a file", "deletes the job", "reads a decoy", "reads all"])
+def test_no_vehicle_is_blamed_for_what_a_stranger_does_to_its_files(make_pool, tmp_path, stranger):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine().start()
+    for name in "gains", "notes":
+        (tmp_path / name).write_text("1")
+    fleet = Fleet(pool, "--vehicles", 1, "--send", "gains", tick="open('gains').close()")
+    fleet.await_roll(is_flying)
+    gains = next(machine.folder.glob("jobs/**/gains"))
+    job = next(machine.folder.glob("jobs/**/bait")).parent
+    words = {
+        "deletes a file": ["rm", gains],
+        "deletes the job": ["mv", job, tmp_path / "bin"],
+        "reads a decoy": ["cat", gains.with_name("notes")],
+        "reads all": ["cp", "-r", job, tmp_path / "backup"],
+    }
+    subprocess.run(words[stranger], check=True)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
