@@ -55,7 +55,8 @@ bool inject(const std::filesystem::path& folder, std::span<const std::string> ch
   std::vector<Line> lines = on_pool ? on_pool->call_roll() : call_roll(folder);
   // One that happens not to have been heard must not be passed over.
   for (const std::uint64_t item : on_pool ? on_pool->begun() : Items{}) {
-    if (lines.at(item).state == State::waiting) lines[item].state = State::starting;
+    if (State& state = lines.at(item).state; state == State::waiting || state == State::silent)
+      state = State::starting;
   }
   if (chosen.empty()) {
     throw InputError(

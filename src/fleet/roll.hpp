@@ -5,11 +5,12 @@
 
 namespace kestrel::fleet {
 
-enum class State : std::uint8_t { waiting, starting, running, held, finished, cut_short, no_result };
+enum class State : std::uint8_t { waiting, starting, running, held, silent, finished, cut_short, no_result };
 NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::starting, "starting"},
                                      {State::running, "running"},
                                      {State::held, "held"},
+                                     {State::silent, "silent"},
                                      {State::finished, "finished"},
                                      {State::cut_short, "cut_short"},
                                      {State::no_result, "no_result"}})

@@ -72,6 +72,9 @@ class Supervisor {
   void kill(NodeId node);
   std::vector<record::ProgramFailure> finish(const std::function<void()>& meanwhile);
   [[nodiscard]] std::span<const record::ProgramFailure> failures() const { return exits_.failures(); }
+  [[nodiscard]] NodeSet unheard_programs() const {
+    return exits_.unexplained() & setup_.vehicle.programmed_nodes();
+  }
 
   // The rest is for whoever takes turns with the nodes. This is null unless the node is seated.
   Connection* connection(NodeId node) { return seats_[node].connection.get(); }
@@ -146,9 +149,6 @@ class Supervisor {
   [[nodiscard]] std::chrono::milliseconds start_limit(NodeId node) const;
   bool give_up_on_start(NodeId node, WallClock::duration waited);
   void publish_pids();
-  [[nodiscard]] NodeSet unheard_programs() const {
-    return exits_.unexplained() & setup_.vehicle.programmed_nodes();
-  }
 
   bool seat_launcher(Applicant& applicant);
   void seat_applicants();

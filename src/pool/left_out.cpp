@@ -27,11 +27,16 @@ using Replicas = std::map<std::string, Replica>;  // by stream
 struct Holder {
   Replicas replicas;
   bool lists_the_streams = false;  // as their leader
+  bool is_unfollowed = false;      // in that
 };
 
 Holder holder_of(Connection& monitor, const std::string& server) {
   Json state = state_of(monitor, server);
   Holder holder{{}, state["meta_cluster"]["leader"] == server};
+  const Json followers = state["meta_cluster"]["replicas"];
+  holder.is_unfollowed =
+      holder.lists_the_streams && std::none_of(followers.begin(), followers.end(),
+                                               [](const Json& one) { return one.value("current", false); });
   for (Json& account : state["account_details"]) {
     for (Json& stream : account["stream_detail"])
       holder.replicas[stream["name"]] = {stream["cluster"]["leader"].is_string(),
@@ -42,7 +47,8 @@ Holder holder_of(Connection& monitor, const std::string& server) {
 
 // This server's replicas that are out of step. None unless the others can do without all of its replicas.
 Replicas stragglers(Connection& monitor, const ServerAddress& server, const Settings& settings) {
-  Replicas own = holder_of(monitor, server.name()).replicas;
+  const Holder self = holder_of(monitor, server.name());
+  Replicas own = self.replicas;
   std::vector<Holder> others;
   for (const ServerAddress& other : settings.servers) {
     if (other.name() != server.name()) attempt([&] { others.push_back(holder_of(monitor, other.name())); });
@@ -72,6 +78,8 @@ Replicas stragglers(Connection& monitor, const ServerAddress& server, const Sett
       return {};
     }
   }
+  // Its snapshot of the list may have the wrong term, and without a follower it can take no other.
+  if (self.is_unfollowed && others.size() >= quorum) found[""] = {.has_leader = true};
   return found;
 }
 

@@ -1,5 +1,6 @@
 // A server can be left out for good: for example, the others lose their disks and found the streams anew, and
 // it keeps the old ones. It then spares nobody, and its refusals reach clients before the others' answers.
+// Or it leads, and none of them can follow.
 #pragma once
 
 #include <functional>

@@ -78,7 +78,29 @@ Reader::Reader(const std::filesystem::path& directory)
   info_ = parse_run_info(outline_.starts.back().info);
   info_.lineage = outline_.lineage;
   info_.first_nodes = outline_.first_nodes;
+  take_back_volumes();
   if (outline_.volume > 0) note_uncopied_volumes();
+}
+
+// Those that were missing at a resume may have been put back since.
+void Reader::take_back_volumes() {
+  if (std::ranges::none_of(outline_.gaps, &Gap::uncopied)) return;
+  const std::set<Volume> there = volumes_in(directory_);
+  for (Gap gap : std::exchange(outline_.gaps, {})) {
+    for (auto volume = there.lower_bound(gap.first);
+         gap.uncopied && volume != there.end() && *volume < gap.end; ++volume) {
+      try {
+        const ChunkReader chunks(volume_file(directory_, *volume));
+        const Gap before{gap.first, *volume, gap.from, start_of(chunks), true};
+        gap.from = end_of(chunks);
+        gap.first = *volume + 1;
+        if (before.first < before.end) outline_.gaps.push_back(before);
+      } catch (const vehicle::InputError&) {
+        continue;  // it stays in the gap
+      }
+    }
+    if (gap.first < gap.end) outline_.gaps.push_back(gap);
+  }
 }
 
 // A run begins and drops volumes while it is being copied, so a copy may lack some. It breaks off in its

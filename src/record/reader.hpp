@@ -73,6 +73,7 @@ class Reader {
  private:
   friend class Playback;
 
+  void take_back_volumes();
   void note_uncopied_volumes();
   // That volume or, if it has been dropped, the next that has not.
   [[nodiscard]] std::pair<Volume, ChunkReader> open(Volume volume) const;

@@ -87,7 +87,10 @@ std::vector<Volume> Volumes::choose_what_goes(Nanos now, const Keeping& keeping)
 
 void Volumes::remove_strays() const {
   for (const Volume volume : volumes_in(directory_.path())) {
-    if (outline_.kept_from(volume) != volume) fs::remove(volume_file(directory_.path(), volume));
+    const auto dropped_it = [&](const Gap& gap) {
+      return !gap.uncopied && gap.first <= volume && volume < gap.end;
+    };
+    if (std::ranges::any_of(outline_.gaps, dropped_it)) fs::remove(volume_file(directory_.path(), volume));
   }
 }
 

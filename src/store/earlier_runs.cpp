@@ -46,6 +46,8 @@ bool is_scaffolding(const fs::path& folder, const fs::path& file) {
 
 }  // namespace
 
+bool is_run_file(const fs::path& name) { return std::ranges::count(kRunFiles, name.string()) != 0; }
+
 bool worth_keeping(const fs::path& folder) {
   return !std::ranges::all_of(kRunFiles, [&](const char* name) {
     return holds_only(folder / name, std::bind_front(is_scaffolding, folder));

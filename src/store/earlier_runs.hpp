@@ -21,6 +21,8 @@ std::filesystem::path make_shelf(const std::filesystem::path& folder, std::strin
 void drop_shelf(const std::filesystem::path& shelf, std::string_view kind);
 // The newest first.
 std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
+// Whether a run writes the file or folder of that name in its own.
+bool is_run_file(const std::filesystem::path& name);
 // Moves what a run wrote, and nothing that its user added.
 void move_run(const std::filesystem::path& from, const std::filesystem::path& to);
 // Likewise, if a move between the two, in either direction, may have been cut short.

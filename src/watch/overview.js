@@ -1,6 +1,6 @@
 // The fleet at a glance: a tile for each vehicle in its place, and a list with the worst first.
 const CONDITIONS = ["failed", "stopped", "troubled", "lagging", "waiting", "ok"];
-const STATE_REMARKS = { cut_short: "cut short", no_result: "it is not running, and left no result", waiting: "waiting for its turn", starting: "starting" };
+const STATE_REMARKS = { cut_short: "cut short", no_result: "it is not running, and left no result", waiting: "waiting for its turn", starting: "starting", silent: "no machine of the pool speaks for it" };
 const underWay = line => ["running", "held"].includes(line.state);
 const seconds = time => `${time.toLocaleString("en", { minimumFractionDigits: 1, maximumFractionDigits: 1 })} s`;
 

@@ -19,6 +19,7 @@ using vehicle::InputError;
 
 namespace {
 
+constexpr auto kLongestSilence = 10s;  // of the servers and all vehicles together
 constexpr const char* kInjectedElsewhere = "it takes injections from another copy of this folder";
 
 void take_over_journal(std::uint64_t item, OpenLogbook& logbook, const Journal& theirs) {
@@ -32,11 +33,8 @@ void take_over_journal(std::uint64_t item, OpenLogbook& logbook, const Journal& 
 // `failure` begins with the verdict of an earlier line, which may be of another flight.
 void keep_failed(Line& line, const std::string& failure) {
   if (failure.empty() || line.failed()) return;
-  const std::string verdict = failure.substr(0, failure.find("PROGRAM FAILED"));
-  line.program_failed = verdict != failure;
-  for (const std::string_view promise : verify::kPromiseNames) {
-    if (verdict.find(promise) != std::string::npos) line.broken.emplace_back(promise);
-  }
+  line.program_failed = failure.find("PROGRAM FAILED") != std::string::npos;
+  line.broken = broken_in(failure);
   line.troubles.push_back("earlier " + failure);
 }
 
@@ -136,6 +134,10 @@ std::vector<Line> Control::call_roll() {
   pool::attempt([&] {
     const std::optional<pool::Posting> posting = pool::Store(client_->connection()).posting(charter_.job);
     if (posting && !posting->stopped.empty()) unheard = State::no_result;
+    answered_at_ = Clock::now();
+    for (const std::uint64_t item :
+         pool::Store(client_->connection()).items_with_notes(charter_.job, kDeedNotes))
+      seen_begun_.insert(item);
   });
   listen_long_enough();
   const std::map<std::uint64_t, Line> flying = in_flight();
@@ -167,7 +169,16 @@ std::vector<Line> Control::call_roll() {
       }
     });
   });
-  for (Line& line : lines) keep_failed(line, failures_[line.item]);
+  if (Clock::now() - answered_at_ > kLongestSilence && flying.empty() &&
+      std::ranges::count(lines, State::waiting, &Line::state) != 0)
+    throw InputError("the pool does not answer");
+  for (const auto& [item, deed] : read_deeds(folder())) seen_begun_.insert(item);
+  for (Line& line : lines) {
+    if (line.under_way()) seen_begun_.insert(line.item);
+    if (line.state == State::waiting && seen_begun_.contains(line.item) && !flying.contains(line.item))
+      line.state = State::silent;
+    keep_failed(line, failures_[line.item]);
+  }
   return lines;
 }
 

@@ -73,6 +73,8 @@ class Control {
   std::map<std::uint64_t, std::string> failures_;  // as their logbooks had them
   pool::Subscription beacons_;
   pool::Clock::time_point listening_since_ = pool::Clock::now();
+  pool::Clock::time_point answered_at_ = listening_since_;  // by the servers, in call_roll()
+  std::set<std::uint64_t> seen_begun_;
   std::map<std::uint64_t, std::map<std::string, std::pair<Beacon, pool::Clock::time_point>>>
       heard_;  // by item and id
 };

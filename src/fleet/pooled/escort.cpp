@@ -151,7 +151,9 @@ bool Escort::may_be_disturbed(const sim::Simulation& simulation) {
   for (; !bears_disturbance_ && intrusions_explained_ < intrusions.size(); ++intrusions_explained_) {
     const sim::Intrusion& one = intrusions[intrusions_explained_];
     if (one.mishap_in_life && !one.recurs(job_.vehicle, simulation.program_failures())) {
-      if (!unexplained_since_) unexplained_since_ = Clock::now();
+      // A wrapper may take long to pass on how its program ended.
+      if (!unexplained_since_ || contains(simulation.unheard_programs(), one.fault.node))
+        unexplained_since_ = Clock::now();
       if (Clock::now() - *unexplained_since_ > 1s) give_up(News::Setback::disturbed);
       return true;
     }

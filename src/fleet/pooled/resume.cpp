@@ -1,5 +1,7 @@
 #include "fleet/pooled/resume.hpp"
 
+#include <fstream>
+
 #include "fleet/earlier_fleet.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
@@ -34,6 +36,42 @@ bool carries_on(const fs::path& run, const fs::path& earlier_run) {
   const record::Outline whole = record::Reader(run).outline();
   return whole.starts.size() > earlier.starts.size() &&
          std::ranges::mismatch(earlier.lineage, whole.lineage).in1 == earlier.lineage.end();
+}
+
+bool begin_alike(const fs::path& one, const fs::path& other, std::uintmax_t bytes) {
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  std::istreambuf_iterator<char> ours(first);
+  std::istreambuf_iterator<char> theirs(second);
+  for (const std::istreambuf_iterator<char> end; bytes > 0; --bytes, ++ours, ++theirs) {
+    if (ours == end || theirs == end || *ours != *theirs) return false;
+  }
+  return true;
+}
+
+// A file of the earlier run that a resume only adds to, or leaves alone, and that has not come back so.
+std::optional<fs::path> spoilt_on_the_way(const fs::path& run, const fs::path& earlier_run) {
+  const record::Outline whole = record::Reader(run).outline();
+  const record::Reader earlier(earlier_run);
+  const auto was_dropped = [&](record::Volume volume) { return whole.kept_from(volume) != volume; };
+  const auto now_in = [&](record::Volume volume) {
+    return volume == whole.volume ? run / record::kRecordFile : record::volume_file(run, volume);
+  };
+  const record::Extent extent = earlier.extent();
+  for (const record::Volume volume : record::volumes_in(earlier_run)) {
+    const fs::path file = record::volume_file(earlier_run, volume);
+    if (volume >= extent.volume) continue;
+    if (!was_dropped(volume) && !begin_alike(file, now_in(volume), file_size(file))) return file;
+  }
+  const fs::path newest = earlier.ends_in_record_file() ? earlier_run / record::kRecordFile
+                                                        : record::volume_file(earlier_run, extent.volume);
+  if (!was_dropped(extent.volume) && !begin_alike(newest, now_in(extent.volume), extent.bytes)) return newest;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(earlier_run)) {
+    const fs::path name = entry.path().lexically_relative(earlier_run);
+    if (!entry.is_regular_file() || store::is_run_file(*name.begin()) || name == "pids.json") continue;
+    if (!begin_alike(entry, run / name, entry.file_size())) return entry;
+  }
+  return std::nullopt;
 }
 
 std::set<fs::path> verdicts_in(const fs::path& folder) {
@@ -123,7 +161,13 @@ void delete_earlier_runs(const fs::path& folder, const Charter& charter) {
   const fs::path shelf = folder / charter.earlier;
   const auto is_spare = [&](const auto& one) {
     const std::string name = folder_name(one.first);
-    return stamp_of(shelf / name) == one.second && carries_on(folder / name, shelf / name);
+    if (stamp_of(shelf / name) != one.second || !carries_on(folder / name, shelf / name)) return false;
+    const std::optional<fs::path> spoilt = spoilt_on_the_way(folder / name, shelf / name);
+    if (spoilt) {
+      fmt::print(stderr, "kestrel: {} has not come back from the pool as it went, so {} is kept\n",
+                 spoilt->string(), shelf.string());
+    }
+    return !spoilt;
   };
   if (charter.resumed.empty() || !std::ranges::all_of(charter.resumed, is_spare)) return;
   for (const fs::path& file : verdicts_in(shelf)) fs::remove(file);

@@ -76,3 +76,21 @@ def test_disks_that_were_copied_one_after_another_resume_without_a_breach(kestre
     # The record cannot show why the disks differ.
     verdict = summary_of(backup)["promises"]["timeliness"]["verdict"]
     assert verdict == ("not judged" if "scarce" in kinds else "held")
+
+
+@pytest.mark.parametrize("still_away", [[], [0], [1], [2]], ids=str)
+def test_volumes_that_are_put_back_after_a_resume_are_read_and_kept(kestrel, six, held, tmp_path, still_away):
+    copy = held(six, 8, "--keep", 16)
+    backup = copy(7, "record.kr", "record.d", "injections.jsonl", "id", "disks")
+    volumes = (backup / "record.d").rename(tmp_path / "archive")
+    resume = "run", six, "--in-process", "--resume", "--out", backup, "--duration"
+    kestrel(*resume, 3, "--keep", 16)
+    for volume in still_away:
+        (volumes / f"{volume:08}.kr").unlink()
+    shutil.copytree(volumes, backup / "record.d", dirs_exist_ok=True)
+    kestrel(*resume, 0.1)
+    kestrel("check", backup)
+    for volume in range(3):
+        span = "--from-ms", 2000 * volume + 1000, "--to-ms", 2000 * volume + 1100
+        lines = "" if volume in still_away else kestrel("history", tmp_path / "first", *span).stdout
+        assert kestrel("history", backup, *span).stdout == lines

@@ -1,0 +1,68 @@
+"""What happens only once on a pool is neither flown away nor hidden."""
+
+import pooled_fleets
+import pytest
+from pooled_fleets import Fleet, is_flying
+from pools import Rig
+from running import eventually
+from runs import summary_of
+from watching import Watch, fetch
+
+
+def test_a_campaign_counts_a_crash_that_does_not_repeat(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    rig = Rig(pool, 4)
+    rig.have(2, "(signs / f'do-{seed}').unlink(); os.abort()")
+    rig.submit("--no-shrink").wait(1)
+    assert "program/signal" in summary_of(rig.out)["failures"]
+
+
+def test_a_fleet_counts_a_crash_that_a_wrapper_passes_on_late(make_pool, monkeypatch, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    (wrapper := tmp_path / "start.sh").write_text('#!/bin/sh\n"$1" && exit\nsleep 3\nexit 3\n')
+    wrapper.chmod(0o755)
+    wrapped = pooled_fleets.VEHICLE.replace('"./gauge.py"', '"./start.sh", "./gauge.py"')
+    monkeypatch.setattr(pooled_fleets, "VEHICLE", wrapped)
+    (unlucky := tmp_path / "unlucky").touch()
+    once = f"if self.ticks == 200 and os.path.exists('{unlucky}'): os.remove('{unlucky}'); os.abort()"
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime", tick=once)
+    fleet.slow.unlink()
+    fleet.command.wait(1)
+    assert "status 3" in str(summary_of(fleet.out)["program_failures"])
+
+
+@pytest.mark.parametrize("file", ["record.d/00000000.kr", "notes"])
+def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_pool, monkeypatch, file):
+    from_now = pooled_fleets.GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
+    monkeypatch.setattr(pooled_fleets, "GAUGE", from_now)
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, "--keep", 40)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    (fleet.out / "vehicle-001/notes").write_text("The first flight went as planned.")
+    sound = (fleet.out / "vehicle-001" / file).read_bytes()
+    fleet.slow.touch()
+    resume = pool.submit(*fleet.arguments, "--resume", name="resume")
+    (pids,) = eventually(lambda: list(machine.folder.glob("jobs/*/scratch/*/pids.json")), "the flight", 300)
+    (pids.parent / file).write_bytes(sound[:20] + bytes([sound[20] ^ 1]) + sound[21:])
+    fleet.slow.unlink()
+    resume.wait(0)
+    assert (fleet.out / "earlier/001/vehicle-001" / file).read_bytes() == sound
+    assert f"{file} has not come back" in resume.output()
+
+
+def test_watch_shows_a_dead_machine_and_a_dead_pool(make_pool, binary, tmp_path):
+    pool = make_pool()
+    server, machine = pool.servers[0].start(cores=0), pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    with Watch(binary, fleet.out, tmp_path / "watch.log", pool.environment) as watch:
+        watch.await_roll(lambda roll: is_flying(roll[0]))
+        machine.die()
+        watch.await_roll(lambda roll: (roll[0]["state"], roll[0]["condition"]) == ("silent", "stopped"))
+        fleet.await_roll(lambda vehicle: vehicle["state"] == "silent")
+        server.die()
+        eventually(lambda: "the pool does not answer" in fetch(watch.url + "roll")[1], "an error", 300)
+        assert fetch(watch.url + "metrics")[0] == 503
