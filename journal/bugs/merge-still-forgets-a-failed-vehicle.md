@@ -11,3 +11,7 @@
 **Cost.** Both read the whole record of each vehicle that has no result. The killed vehicle's own shard still exits with 2.
 
 **Test.** `test_a_breach_of_a_killed_vehicle_is_merged_and_not_flown_away`.
+
+**Later: with programs.** Flying a failed vehicle afresh was a false pass, whether it was meant or not. A shard now keeps any failure while its job and its programs' hashes are the same, and flies only the other vehicles again.
+After a fix in a library, which no hash covers, the user needs another `--out`. A vehicle that failed without a result also counts in the summary's `promises` and `violations`, which used to say `held` and 0.
+`test_a_shard_keeps_a_failure_until_its_programs_change` and `test_an_interrupted_resume_still_fails_for_a_vehicle_that_it_did_not_reach` show both.

@@ -1,4 +1,4 @@
-# old-stock-history-is-called-broken (open): a bare history has no version
+# old-stock-history-is-called-broken: a bare history has no version
 
 **Found by** a tester, a model that did not write the code, at 28905e5f.
 
@@ -6,8 +6,9 @@
 
 **Cause.** Bus-offs are estimated only for parts older than 0.7.0, and a bare history has no parts.
 
-**Fix.** None: it is open. Estimating for every history without a `driven_off` line was not tried, since it would also excuse real breaches in today's histories. An exported history needs to say its version.
+**Fix.** Today's `omission` lines of a stock vehicle say `bus_offs_recorded`, and bus-offs are estimated up to the last one that does not. Estimating for every history without a `driven_off` line would also have excused real breaches in today's.
+In the same way, a resume's `power_cycle` line says how the part before it ended (K36).
 
-**Cost.** None.
+**Cost.** A few more fields. `test_a_history_shows_how_its_parts_ended` covers the second half.
 
 **Test.** `test_a_stock_history_of_an_earlier_release_still_passes`.

@@ -134,15 +134,9 @@ class CheckCommand final : public Command {
       reader->replay(checker);
     } else {
       const bool killed = reader && !reader->extent().finished;
-      // A history does not show how its parts ended.
-      for (const record::Part& part : reader ? reader->parts() : std::vector<record::Part>()) {
-        checker.on_part({.version = info.provenance.version,
-                         .to = part.to,
-                         .finished = part.finished,
-                         .urgent_deadline = part.urgent_deadline,
-                         .protected_deadline = part.protected_deadline});
-      }
-      record::parse_history(*lines, history_.string(), info.vehicle, checker, !killed);
+      std::vector<record::Part> parts = reader ? reader->parts() : std::vector<record::Part>();
+      for (record::Part& part : parts) part.program_failures.clear();  // which are no part of a history
+      record::parse_history(*lines, history_.string(), info.vehicle, checker, !killed, parts);
     }
     verify::RecoveredLog log = reader ? store::gathered_log(directory_, info) : verify::RecoveredLog{};
     log.retained_earlier = retained_earlier;

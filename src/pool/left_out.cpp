@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 // only behind is first left to help_to_catch_up().
 constexpr int kLooksWithoutLeader = 10;
 constexpr int kLooksBehind = 45;
+// Until the first server gives its files up in a deadlock, and then each further one.
+constexpr int kLooksInDeadlock = 45;
+constexpr int kLooksBetweenServers = 20;
 
 struct Replica {
   bool has_leader = false;
@@ -27,12 +30,14 @@ using Replicas = std::map<std::string, Replica>;  // by stream
 struct Holder {
   Replicas replicas;
   bool lists_the_streams = false;  // as their leader
-  bool is_unfollowed = false;      // in that
+  bool stores = false;             // or it has met a full disk
+  bool is_unfollowed = false;      // as that leader
 };
 
 Holder holder_of(Connection& monitor, const std::string& server) {
   Json state = state_of(monitor, server);
-  Holder holder{{}, state["meta_cluster"]["leader"] == server};
+  const bool stores = state["meta_cluster"].is_object();
+  Holder holder{{}, state["meta_cluster"]["leader"] == server, stores};
   const Json followers = state["meta_cluster"]["replicas"];
   holder.is_unfollowed =
       holder.lists_the_streams && std::none_of(followers.begin(), followers.end(),
@@ -45,14 +50,24 @@ Holder holder_of(Connection& monitor, const std::string& server) {
   return holder;
 }
 
-// This server's replicas that are out of step. None unless the others can do without all of its replicas.
-Replicas stragglers(Connection& monitor, const ServerAddress& server, const Settings& settings) {
-  const Holder self = holder_of(monitor, server.name());
-  Replicas own = self.replicas;
+std::vector<Holder> others_of(Connection& monitor, const ServerAddress& server, const Settings& settings) {
   std::vector<Holder> others;
   for (const ServerAddress& other : settings.servers) {
     if (other.name() != server.name()) attempt([&] { others.push_back(holder_of(monitor, other.name())); });
   }
+  return others;
+}
+
+// Every server runs and is heard, and yet a stream has no leader. Two foundings may have left none of them
+// with a quorum.
+bool is_deadlocked(const Holder& self, const std::vector<Holder>& others, const Settings& settings) {
+  return std::ranges::count_if(others, &Holder::stores) + 1 == std::ssize(settings.servers) &&
+         std::ranges::any_of(self.replicas, [](const auto& one) { return !one.second.has_leader; });
+}
+
+// This server's replicas that are out of step. None unless the others can do without all of its replicas.
+Replicas stragglers(const Holder& self, const std::vector<Holder>& others, const Settings& settings) {
+  Replicas own = self.replicas;
   for (const Holder& other : others) {
     for (const auto& [stream, theirs] : other.replicas) own.try_emplace(stream, Replica{.has_leader = true});
   }
@@ -90,22 +105,32 @@ void watch_for_being_left_out(const ServerAddress& server, const Settings& setti
                               const std::stop_token& stop) {
   std::optional<Connection> monitor;
   std::map<std::string, std::pair<Replica, int>> unchanged;  // for so many looks, by stream
+  const auto turn =
+      std::ranges::find(settings.servers, server.name(), &ServerAddress::name) - settings.servers.begin();
+  int deadlocked_looks = 0;
   for (; !stop.stop_requested(); rest(1s, stop)) {
     Replicas found;
+    bool deadlocked = false;
     attempt([&] {
       if (!monitor) monitor.emplace(Settings{{server}, ""}, credentials, 0s, kMonitor);
-      found = stragglers(*monitor, server, settings);
+      const Holder self = holder_of(*monitor, server.name());
+      const std::vector<Holder> others = others_of(*monitor, server, settings);
+      found = stragglers(self, others, settings);
+      deadlocked = is_deadlocked(self, others, settings);
     });
+    deadlocked_looks = deadlocked ? deadlocked_looks + 1 : 0;
+    bool left_out = deadlocked_looks >= kLooksInDeadlock + turn * kLooksBetweenServers;
     std::erase_if(unchanged, [&](const auto& one) {
       return !found.contains(one.first) || found.at(one.first) != one.second.first;
     });
     for (const auto& [stream, replica] : found) {
       int& looks = unchanged.try_emplace(stream, replica, 0).first->second.second;
-      if (++looks < (replica.has_leader ? kLooksBehind : kLooksWithoutLeader)) continue;
-      unchanged.clear();
-      start_empty();
-      break;
+      left_out |= ++looks >= (replica.has_leader ? kLooksBehind : kLooksWithoutLeader);
     }
+    if (!left_out) continue;
+    unchanged.clear();
+    deadlocked_looks = 0;
+    start_empty();
   }
 }
 

@@ -28,6 +28,7 @@ class HistoryFilter final : public Observer {
   HistoryFilter(const vehicle::Vehicle& vehicle, HistoryQuery query, Observer& next)
       : vehicle_(vehicle), query_(std::move(query)), next_(next) {}
 
+  void on_part(const Part& part) override { next_.on_part(part); }
   void on_life(Nanos at, NodeId node, std::uint32_t life) override { next_.on_life(at, node, life); }
   void on_body(ByteSpan body) override;
   void on_event(const Event& event) override;

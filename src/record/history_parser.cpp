@@ -49,7 +49,9 @@ class Parser {
     const Nanos at = line.time("t");
     end_.at = std::max(end_.at, at);
     if (kind == LineKind::fault) {
-      sink_.add(fault_of(line, at));
+      const Fault fault = fault_of(line, at);
+      sink_.add(fault);
+      note_part(line, fault);
     } else if (kind == LineKind::deliver || kind == LineKind::view) {
       const HistoryEntry entry =
           kind == LineKind::view ? HistoryEntry::view(nodes_of(line, "members")) : message_of(line);
@@ -61,6 +63,19 @@ class Parser {
     }
   }
 
+  // Those that the lines show.
+  [[nodiscard]] std::vector<Part> parts() const {
+    std::vector<Part> parts = parts_;
+    // Where an earlier release's parts ended is not shown, so this one ends between two lines.
+    if (last_bare_omission_)
+      parts.push_back({.version = "0.6.0",
+                       .to = *last_bare_omission_ + std::chrono::microseconds(1),
+                       .finished = true,
+                       .urgent_deadline = vehicle_.urgent_deadline()});
+    std::ranges::sort(parts, {}, &Part::to);
+    return parts;
+  }
+
   void finish(bool ended) {
     if (!ended) return sink_.cut_short(end_.at);
     end_.submits_end = end_.at;
@@ -68,6 +83,17 @@ class Parser {
   }
 
  private:
+  void note_part(const LineFields& line, const Fault& fault) {
+    if (fault.kind == FaultKind::omission && vehicle_.hardware.is_stock() && !line.has("bus_offs_recorded"))
+      last_bare_omission_ = std::max(last_bare_omission_.value_or(fault.at), fault.at);
+    if (!line.has("part_finished")) return;
+    parts_.push_back({.version = "0.7.0",
+                      .to = fault.at,
+                      .finished = line.flag("part_finished"),
+                      .urgent_deadline = line.time("urgent_us"),
+                      .protected_deadline = line.time("protected_us")});
+  }
+
   void add_segment_line(const LineFields& line) {
     const std::optional<SegmentId> segment = vehicle_.find_segment(line.text("segment"));
     if (!segment) throw InputError(fmt::format("the vehicle has no segment {:?}", line.text("segment")));
@@ -173,12 +199,14 @@ class Parser {
   std::vector<std::uint8_t> data_;
   Sequencer sink_;
   RunEnd end_;
+  std::vector<Part> parts_;
+  std::optional<Nanos> last_bare_omission_;
 };
 
 }  // namespace
 
 void parse_history(std::istream& lines, std::string_view source, const vehicle::Vehicle& vehicle,
-                   Observer& observer, bool ended) {
+                   Observer& observer, bool ended, std::span<const Part> parts) {
   Parser parser(vehicle, observer);
   LineFields fields;
   std::size_t number = 0;
@@ -193,6 +221,8 @@ void parse_history(std::istream& lines, std::string_view source, const vehicle::
     }
   }
   if (number == 0) throw InputError(fmt::format("{}: the history is empty", source));
+  const std::vector<Part> shown = parser.parts();
+  for (const Part& part : parts.empty() ? shown : parts) observer.on_part(part);
   parser.finish(ended);
 }
 

@@ -197,7 +197,7 @@ void LineFormat::append_fault(std::string& out, const Fault& fault, std::span<co
 }
 
 HistoryPrinter::HistoryPrinter(const vehicle::Vehicle& vehicle, std::FILE* out)
-    : format_(vehicle), out_(out) {
+    : format_(vehicle), out_(out), stock_(vehicle.hardware.is_stock()) {
   lives_.fill(1);
 }
 
@@ -208,7 +208,27 @@ void HistoryPrinter::on_event(const Event& event) {
   if (text_.size() > kFlushBytes) flush();
 }
 
-void HistoryPrinter::on_fault(const Fault& fault) { format_.append(text_, fault); }
+void HistoryPrinter::on_part(const Part& part) { parts_[micros(part.to)] = part; }
+
+void HistoryPrinter::on_progress(Nanos at) {
+  format_.bodies.clear();
+  parts_.erase(parts_.begin(), parts_.lower_bound(micros(at)));
+}
+
+// With what the checker would otherwise need the run's folder for. Earlier releases' lines stay as they were.
+void HistoryPrinter::on_fault(const Fault& fault) {
+  format_.append(text_, fault);
+  const auto found = parts_.lower_bound(micros(fault.at));
+  if (found == parts_.end() || found->second.is_before("0.7.0")) return;
+  const auto& [end, part] = *found;
+  const auto add = [&](std::string_view fields) { text_.insert(text_.rfind('}'), fields); };
+  if (stock_ && fault.kind == FaultKind::omission) add(R"(,"bus_offs_recorded":true)");
+  if (fault.kind == FaultKind::power_cycle && end == micros(fault.at) && parts_.rbegin()->first != end) {
+    add(fmt::format(R"(,"part_finished":{},"urgent_us":{},"protected_us":{})", part.finished,
+                    part.urgent_deadline / std::chrono::duration<double, std::micro>(1),
+                    part.protected_deadline / std::chrono::duration<double, std::micro>(1)));
+  }
+}
 
 void HistoryPrinter::on_segment(const SegmentLine& line) {
   format_.append(text_, line);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdio>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -69,19 +70,22 @@ class HistoryPrinter final : public Observer {
  public:
   HistoryPrinter(const vehicle::Vehicle& vehicle, std::FILE* out);
 
+  void on_part(const Part& part) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_body(ByteSpan body) override { format_.bodies.add(body); }
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
   void on_segment(const SegmentLine& line) override;
-  void on_progress(Nanos /*at*/) override { format_.bodies.clear(); }
+  void on_progress(Nanos at) override;
   // Call after the last event.
   void flush();
 
  private:
   LineFormat format_;
   std::FILE* out_;
+  bool stock_;
+  std::map<std::int64_t, Part> parts_;  // those yet to end, by the microsecond in which they do
   std::string text_;
   std::string origin_;
   std::vector<std::string> contents_;

@@ -42,6 +42,7 @@ struct ResumePoint {
   // The last end of a part at which the nodes' clocks were recorded, or else time 0.
   Nanos last_end{};
   Nanos clock_at_last_end{};
+  NodeSet old_disks = 0;  // that have been put back by hand since. The record alone does not tell.
 
   // When the power may return, if a disk was last written in that second. A backup of a running vehicle can
   // have disks that were copied long after its record.

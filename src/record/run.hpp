@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <map>
 #include <optional>
 #include <span>
@@ -80,6 +81,10 @@ struct Part {
   std::size_t words = 0;                           // of its lineage
   Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
   Nanos protected_deadline{};                      // likewise; 0 in an outline of 0.6.0
+
+  [[nodiscard]] bool is_before(const char* release) const {
+    return ::strverscmp(version.c_str(), release) < 0;
+  }
 
   KESTREL_SAVED(version, to, finished, program_failures, words, urgent_deadline, protected_deadline);
 };

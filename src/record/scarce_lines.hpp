@@ -13,6 +13,7 @@ class ScarceLines final : public Observer {
   // For a replay of that selection, which it passes on to `next`.
   ScarceLines(const Reader& reader, const Selection& selection, Observer& next);
 
+  void on_part(const Part& part) override { next_.on_part(part); }
   void on_life(Nanos at, NodeId node, std::uint32_t life) override { next_.on_life(at, node, life); }
   void on_body(ByteSpan body) override { next_.on_body(body); }
   void on_event(const Event& event) override { through(event.at).on_event(event); }

@@ -130,6 +130,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       exported_ = std::chrono::abs(at - kEpoch) < kExportedSpan;
       stack_->start(now_);
     }
+    // The listener is not told of error frames, which can prolong the members' wait for a veto.
+    if (seen.errors_before != 0 && tap_.delivers_at() != kNever) held_up_end_ = tap_.end();
     deliver_by(at - *first_);
     now_ = at - *first_;
     line_ = seen.line;
@@ -257,10 +259,12 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       record::set_payload(told, entry.bytes());
       if (told.is_view()) signs_.on_view(time(), told.members());
       if (entry.is_long()) format_.bodies.add(entry.bytes());
-      const bool unsettled = entry.late && lost_vouches_.may_have_delayed(first);
+      const bool unsettled = entry.late ? lost_vouches_.may_have_delayed(first) : first < held_up_end_;
       if (unsettled) print();
       format_.append(text_, {.at = time(), .node = self_}, first++, told);
-      if (unsettled) flags_.doubt_these(now_, text_, "the capture may have lost a vouch", line_);
+      const char* cause =
+          entry.late ? "the capture may have lost a vouch" : "error frames may have held the members up";
+      if (unsettled) flags_.doubt_these(now_, text_, cause, line_);
     }
     format_.bodies.clear();
     print();
@@ -323,6 +327,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   Nanos bounded_at_{};
   Nanos founded_at_{};
   std::optional<Position> next_;
+  Position held_up_end_ = 0;
   std::size_t line_ = 0;
   std::size_t delivered_line_ = 0;
   std::size_t steps_ = 0;

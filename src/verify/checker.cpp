@@ -121,6 +121,14 @@ const Verdict& Checker::own_verdict() const {
 
 const BlockDigests& Checker::accepted() const { return readings_.front()->accepted(); }
 
+// What a crash or a kill has cost a disk is not known until its computer starts again.
+bool Checker::has_gone_back(NodeId node, record::Position end) const {
+  const Reading& any = *readings_.front();
+  const Health& health = any.situation().health();
+  return any.verdict().finished && !contains(health.disabled | health.bad_disks, node) &&
+         any.refill().has_gone_well_past(node, end);
+}
+
 Verdict Checker::finish(const RecoveredLog& log) {
   tell_of_scarcity({});
   const Reading& any = *readings_.front();

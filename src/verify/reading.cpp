@@ -1,7 +1,5 @@
 #include "verify/reading.hpp"
 
-#include <cstring>
-
 #include <algorithm>
 
 #include "verify/agreed_order.hpp"
@@ -173,7 +171,7 @@ void Reading::on_fault(const record::Fault& fault) {
   context_.verdict.finished = false;  // a run that goes on after its end has been resumed
   if (fault.kind == FaultKind::omission && fault.node != kNoNode && context_.vehicle.hardware.is_stock()) {
     const auto part = context_.parts.lower_bound(floor<std::chrono::microseconds>(fault.at));
-    if (part != context_.parts.end() && ::strverscmp(part->second.version.c_str(), "0.7.0") < 0)
+    if (part != context_.parts.end() && part->second.is_before("0.7.0"))
       context_.situation.reckon_bus_off(fault);
   }
   context_.situation.on_fault(fault);

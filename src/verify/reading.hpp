@@ -47,6 +47,7 @@ class Reading {
   void on_end(const record::RunEnd& end);
   void finish(Nanos end, const RecoveredLog& log);
 
+  [[nodiscard]] const Refill& refill() const { return refill_; }
   [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
   [[nodiscard]] const BlockDigests& accepted() const;

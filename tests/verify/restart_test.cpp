@@ -1,4 +1,6 @@
 // Misled nodes, computers that are behind, crosswise buses, and which restarts of the group these excuse.
+#include <gtest/gtest-spi.h>
+
 #include "story.hpp"
 
 namespace kestrel::verify {
@@ -208,6 +210,33 @@ TEST(Crosswise, EachTimeHasItsOwnChoice) {
     story.view(kAll);
   }
   EXPECT_THAT(story.breaches(), IsEmpty());
+}
+
+// The imu's message is late, which only a short choice of the other segment excuses.
+Story excused_after(int earlier_choices) {
+  Story story = begun();
+  story.fault(FaultKind::link_down, kImu, kBusB);
+  story.fault(FaultKind::link_down, kSun, kBusA);
+  story.wait(21ms);
+  const auto change_the_cuts_twice = [&] {
+    story.fault(FaultKind::link_down, kFcC, kBusB, 100us);
+    story.wait(200us);
+  };
+  for (int choice = 0; choice < earlier_choices; choice += 2) change_the_cuts_twice();
+  story.send(kRate, 500us, false);
+  const Nanos submitted = story.now;
+  change_the_cuts_twice();
+  story.now = submitted;
+  story.send(kRate, 3ms, true);
+  story.excluded(kSun);
+  story.view(kAll & ~only(kSun));
+  story.traffic(300ms);
+  return story;
+}
+
+TEST(Crosswise, ManyChoicesStillGiveAFalseAlarm) {
+  EXPECT_THAT(excused_after(0).breaches(), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(excused_after(10).breaches(), IsEmpty()), "excused_after");
 }
 
 TEST(Crosswise, ANodeOfTheKeptSegmentMayLoseItsMembershipOnlyAtFirst) {

@@ -5,6 +5,7 @@ import re
 from xml.etree import ElementTree
 
 import pytest
+from known import known_breach
 
 CRASH = '{kind = "crash", node = "imu", at_ms = 50, restart_after_ms = 30}'
 
@@ -150,3 +151,22 @@ def test_what_decode_printed_is_judged_too(kestrel, bench, six, tmp_path):
 def test_a_recorded_run_gives_junit_too(kestrel, bench, tmp_path):
     kestrel("check", bench.run, "--junit", tmp_path / "junit.xml")
     assert sum(len(case) == 0 for case in ElementTree.parse(tmp_path / "junit.xml").iter("testcase")) == 7
+
+
+@pytest.mark.known_failure("a sender's short pause leaves no sign on the wire")
+def test_a_capture_is_not_blamed_for_a_senders_pause(kestrel, six, tmp_path):
+    # Its sender loads a long message's frames one after another, so a pause can fall between them.
+    long = 'name = "scan"\nsender = "camera"\nclass = "control"\nbytes = 64\nperiod_ms = 50\noffset_ms = 0\n'
+    (vehicle := tmp_path / "vehicle.toml").write_text(f"{six.read_text()}\n[[stream]]\n{long}")
+    blamed = []
+    for for_ms in range(6, 14):
+        bench = Bench(
+            kestrel,
+            vehicle,
+            tmp_path,
+            f'{{kind = "pause", node = "camera", at_ms = 50.2, for_ms = {for_ms}}}',
+        )
+        kestrel("check", bench.run)
+        blamed += [for_ms] * bool(bench.check(status=None)["violations"])
+    with known_breach():
+        assert not blamed

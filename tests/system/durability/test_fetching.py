@@ -6,6 +6,7 @@ import tomllib
 
 import cases
 import pytest
+from known import known_breach
 from runs import json_lines
 
 VEHICLE = """
@@ -94,6 +95,18 @@ def test_a_final_replay_is_the_log(fetch, faults):
     answer, log = fetch("replay(0, end)", 1, *faults)
     assert (answer["entries"], answer["provisional"]) == (before(log, answer["end"]), None)
     assert len(answer["entries"]) > 60
+
+
+@pytest.mark.known_failure("no line of a history has a fetch, so the checker cannot judge one")
+def test_the_history_shows_what_was_fetched(fetch, history_of, tmp_path):
+    answer, _ = fetch("replay(0, end)", 0.8, crash("panel", 200, 10))
+    fetched = {position for position, _ in answer["entries"]}
+    shown = {
+        line.get("pos") for line in history_of(tmp_path / "run", "--node", "panel") if line.get("life") == 2
+    }
+    assert fetched
+    with known_breach():
+        assert fetched <= shown
 
 
 def test_a_replay_across_a_restart_is_provisional_while_a_computer_is_missing(fetch):

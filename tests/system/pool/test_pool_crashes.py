@@ -46,8 +46,13 @@ def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_po
     sound = (fleet.out / "vehicle-001" / file).read_bytes()
     fleet.slow.touch()
     resume = pool.submit(*fleet.arguments, "--resume", name="resume")
-    (pids,) = eventually(lambda: list(machine.folder.glob("jobs/*/scratch/*/pids.json")), "the flight", 300)
-    (pids.parent / file).write_bytes(sound[:20] + bytes([sound[20] ^ 1]) + sound[21:])
+
+    def flights():
+        folders = (pids.parent for pids in machine.folder.glob("jobs/*/scratch/*/pids.json"))
+        return [folder for folder in folders if (folder / "notes").exists()]
+
+    fleet.await_roll(lambda vehicle: vehicle["state"] == "running")
+    (flights()[0] / file).write_bytes(sound[:20] + bytes([sound[20] ^ 1]) + sound[21:])
     fleet.slow.unlink()
     resume.wait(0)
     assert (fleet.out / "earlier/001/vehicle-001" / file).read_bytes() == sound

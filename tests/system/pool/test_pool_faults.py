@@ -137,7 +137,7 @@ def test_a_server_with_a_new_name_takes_the_place_of_the_old_one(make_pool):
     pool.submit("campaign", "--seeds", 1, "--no-shrink").wait(0, 1)
 
 
-def test_a_server_that_alone_has_kept_its_disk_joins_the_others_again(make_pool, tmp_path):
+def test_a_server_that_alone_has_kept_its_disk_joins_the_others_again(make_pool, six, tmp_path):
     pool = make_pool(3, network=can_make_networks())
     *others, survivor = (machine.start() for machine in pool.servers)
     pool.await_all_up()
@@ -154,4 +154,6 @@ def test_a_server_that_alone_has_kept_its_disk_joins_the_others_again(make_pool,
     survivor.start().join.says("the other servers have gone on without this one")
     pool.await_all_up()
     pool.servers[1].die()
-    pool.submit("campaign", "--seeds", 2, "--duration", 0.1, "--no-random-faults", "--out", "out").wait(0)
+    pool.submit("campaign", six, "--seeds", 2, "--duration", 0.1, "--no-random-faults", "--out", "out").wait(
+        0
+    )

@@ -205,7 +205,7 @@ def test_no_vehicle_is_blamed_for_what_a_stranger_does_to_its_files(make_pool, t
     fleet = Fleet(pool, "--vehicles", 1, "--send", "gains", tick="open('gains').close()")
     fleet.await_roll(is_flying)
     gains = next(machine.folder.glob("jobs/**/gains"))
-    job = next(machine.folder.glob("jobs/**/bait")).parent
+    job = next(machine.folder.glob("jobs/*/files")).parent
     words = {
         "deletes a file": ["rm", gains],
         "deletes the job": ["mv", job, tmp_path / "bin"],

@@ -1,11 +1,15 @@
 """Copies of a running vehicle, made file by file. Holding the run fixes how long each file takes."""
 
 import contextlib
+import json
+import os
 import shutil
 
 import pytest
+from known import known_breach
 from running import Running, eventually
 from runs import json_lines, summary_of
+from stored import forge_entry
 
 
 @pytest.fixture
@@ -94,3 +98,57 @@ def test_volumes_that_are_put_back_after_a_resume_are_read_and_kept(kestrel, six
         span = "--from-ms", 2000 * volume + 1000, "--to-ms", 2000 * volume + 1100
         lines = "" if volume in still_away else kestrel("history", tmp_path / "first", *span).stdout
         assert kestrel("history", backup, *span).stdout == lines
+
+
+def resumed_from_uneven_disks(kestrel, six, held):
+    copy = held(six, 7.1)
+    copy(1, "record.kr", "injections.jsonl", "id")
+    for node in range(3):
+        backup = copy(3 + 2 * node, f"disks/node-0{node}")
+    kestrel("run", six, "--duration", 1, "--in-process", "--resume", "--out", backup)
+    return backup
+
+
+@pytest.mark.known_failure("no line says that the disks which were copied first are old")
+def test_a_resumed_backup_is_excused_only_for_a_disk_fault_that_it_shows(kestrel, six, held, history_of):
+    faults = history_of(resumed_from_uneven_disks(kestrel, six, held), "--event", "fault")
+    excused = any(line["kind"] == "scarce" for line in faults)
+    with known_breach():
+        assert not excused or any(line.get("disk") == "old" for line in faults)
+
+
+@pytest.mark.known_failure(
+    "what a disk dropped is gone, and its sum was in the part of the record that was lost"
+)
+def test_a_wrong_entry_that_was_dropped_after_the_record_broke_off_is_found(kestrel, six, tmp_path):
+    vehicle, out = tmp_path / "limited.toml", tmp_path / "run"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 2\n")
+    run = "run", vehicle, "--in-process", "--out", out, "--duration"
+    kestrel(*run, 0.5)
+    forge_entry(segment := out / "disks/node-00/00000000.klog")
+    first_part = (out / "record.kr").stat().st_size
+    assert "something other than" in kestrel(*run, 40, "--resume", status=1).stdout
+    assert not segment.exists()
+    os.truncate(out / "record.kr", 2 * first_part)
+    checked = kestrel("check", out, status=None)
+    with known_breach():
+        assert checked.returncode == 1
+
+
+def test_a_history_shows_how_its_parts_ended(kestrel, six, held, history_of, tmp_path):
+    backup = held(six, 1)(0.8, "record.kr", "injections.jsonl", "id", "disks")
+    for _ in range(2):
+        kestrel("run", six, "--duration", 0.3, "--in-process", "--resume", "--out", backup)
+    lines = history_of(backup)
+    killed, finished = (line for line in lines if line.get("kind") == "power_cycle")
+    # Only a part that ended in good order owes every outcome.
+    for end, status in (killed, 0), (finished, 1):
+        last = max(
+            (one for one in lines if one["ev"] == "accept" and one["t"] <= end["t"]),
+            key=lambda one: one["pos"],
+        )
+        (file := tmp_path / "history.jsonl").write_text(
+            "".join(json.dumps(one) + "\n" for one in lines if one is not last)
+        )
+        kestrel("check", "--history", file, "--vehicle", six, status=status)
+    assert (killed["part_finished"], finished["part_finished"]) == (False, True)

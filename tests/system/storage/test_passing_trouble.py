@@ -37,7 +37,6 @@ def test_log_does_not_pass_beside_a_damaged_record(kestrel, six, tmp_path):
     assert kestrel("log", tmp_path, status=2).stdout == log
 
 
-@pytest.mark.known_failure("only its own computer could say that a disk has gone back")
 def test_a_disk_that_was_put_back_by_hand_is_recorded_as_old(kestrel, six, history_of, tmp_path):
     out, disk = tmp_path / "run", tmp_path / "run/disks/node-00"
     kestrel("run", six, *QUICK, 0.2, "--out", out)
@@ -49,6 +48,31 @@ def test_a_disk_that_was_put_back_by_hand_is_recorded_as_old(kestrel, six, histo
     restarts = [
         line for line in history_of(out, "--event", "fault", "--node", "fc-a") if line["kind"] == "restart"
     ]
-    assert len(restarts) == 2
+    assert [line["disk"] for line in restarts] == ["kept", "old"]
+    assert [line.get("disk") for line in history_of(out, "--event", "fault")].count("old") == 1
+
+
+@pytest.mark.known_failure("the record does not know what a crash has left on a disk")
+def test_a_disk_that_was_put_back_while_its_computer_was_down_is_recorded_as_old(
+    kestrel, six, history_of, tmp_path
+):
+    out, disk = tmp_path / "run", tmp_path / "run/disks/node-00"
+    kestrel("run", six, *QUICK, 0.2, "--out", out)
+    shutil.copytree(disk, tmp_path / "copy")
+    kestrel(
+        "run",
+        six,
+        *QUICK,
+        0.4,
+        "--resume",
+        "--inject",
+        '{kind="crash", node="fc-a", at_ms=300}',
+        "--out",
+        out,
+    )
+    shutil.rmtree(disk)
+    shutil.copytree(tmp_path / "copy", disk)
+    kestrel("run", six, *QUICK, 0.5, "--resume", "--out", out)
+    disks = [line.get("disk") for line in history_of(out, "--event", "fault", "--node", "fc-a")]
     with known_breach():
-        assert restarts[-1]["disk"] == "old"
+        assert disks[-1] == "old"

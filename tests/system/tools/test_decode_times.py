@@ -361,3 +361,17 @@ def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, 
     babble = '{kind = "babble", node = "imu", own_frames = true, at_ms = 50.5, for_ms = 74}'
     capture = Capture(kestrel, tmp_path, six.read_text() + PULSE, f"{outage}, {babble}", 0.3)
     assert flags(capture.decode(capture.exported)[0]) == flags(capture.history)
+
+
+def test_a_message_that_error_frames_have_held_up_is_not_called_punctual(kestrel, root, tmp_path):
+    stock, held_up = (root / "tests/system/flatsat/old_history/vehicle.toml").read_text(), 0
+    for step in range(60):
+        burst = f'{{kind = "burst", bus = "both", frames = 120, at_ms = {20 + step / 3}}}'
+        capture = Capture(kestrel, tmp_path, stock, burst, 0.1)
+        late = {line["pos"] for line in capture.history if line.get("late")}
+        told = {line["pos"]: line["t"] for line in capture.history}
+        for line in capture.decode(capture.exported)[0]:
+            if line.get("pos") in late and line["t"] < told[line["pos"]] - 3000:
+                held_up += 1
+                assert line["late"] is not False, burst
+    assert held_up > 0

@@ -181,3 +181,16 @@ def test_a_part_that_was_interrupted_before_its_first_view_is_replayed_so(
         kestrel("run", vehicle, *words, env=environment | told, status=130 if told else 0)
     kestrel("replay", run, "--out", tmp_path / "again", env=environment)
     kestrel("diff", run, tmp_path / "again")
+
+
+@pytest.mark.parametrize("callback", ["on_start(self)", "on_view(self, view)"])
+def test_an_unpaced_part_that_was_interrupted_at_its_start_is_replayed_so(
+    kestrel, heater, environment, tmp_path, callback
+):
+    stop = 'os.kill(json.load(open(os.environ.pop("PIDS")))["bus"], 15)'
+    vehicle = heater(f'def {callback}: "PIDS" in os.environ and {stop}', before="import json")
+    run = "run", vehicle, "--duration", 2, "--out", tmp_path / "run"
+    kestrel(*run, env=environment)
+    kestrel(*run, "--resume", env=environment | {"PIDS": str(tmp_path / "run/pids.json")}, status=130)
+    kestrel("replay", tmp_path / "run", "--out", tmp_path / "again", env=environment)
+    kestrel("diff", tmp_path / "run", tmp_path / "again")
