@@ -4,14 +4,16 @@
 
 **How it showed.** We killed, emptied, paused and cut off one to three of three servers, up to five times in a row. After 3 of 48 such rounds, servers were still `catching up` minutes later. In two of those the pool did no work. Each followed the loss of two disks.
 
-**Cause.** nats-server 2.9.10 lets empty servers vote, so two of them found the list of streams anew. We saw three endings.
+**Cause.** nats-server 2.9.10 lets empty servers vote, so two of them found the list of streams anew. We saw five endings.
 
 1. The survivor's log has the same term and length as the new one, so it follows that and keeps its old streams. Those never get a leader, and its refusals reach clients before the others' answers.
 2. The survivor leads, with a snapshot whose term is wrong. Nobody can follow, so the padding that forces a new snapshot is never committed.
 3. The old and the new leader both stay, in one term. The third server follows each in turn, and no stream has a quorum. This showed only after we had cured the first two.
+4. An empty server leads an empty list, while the other two work on streams that it lacks. Our first rule made this worse: it emptied the leader again and again.
+5. A stream's leader misnumbers its own log, and commits nothing more, though every replica looks level.
 
-**Fix.** A server starts empty if it makes no progress while a quorum of the others can do without it: after 10 looks, a second apart, without a leader, or else 45. If every server is heard and a stream still has no leader, they start empty in turn, from 45 looks on. The fleet's or campaign's command sends its job again, as after any loss of disks. We did not stop empty servers from voting, since a pool must also start after all have lost their disks.
+**Fix.** A server starts empty if it makes no progress while a quorum of the others can do without it: after 10 looks, a second apart, without a leader, or else 45. If every server is heard and a stream still has no leader, is not in the list or takes no write, they start empty in turn, from 45 looks on. The fleet's or campaign's command sends its job again, as after any loss of disks. We did not stop empty servers from voting, since a pool must also start after all have lost their disks.
 
 **Cost.** Each server asks every server for its state once a second.
 
-**Test.** `test_a_server_that_alone_has_kept_its_disk_joins_the_others_again` makes the first ending. The other two are races inside the engine, and only random faults reach them.
+**Test.** `test_a_server_that_alone_has_kept_its_disk_joins_the_others_again` makes the first ending. The others are races inside the engine, and only random faults reach them.

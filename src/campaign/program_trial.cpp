@@ -49,13 +49,19 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     sim::run(*earlier, options);  // the resumed run's verdict covers it
     options.resume = true;
   }
-  bool disturbed = false;
+  Nanos disturbed_at = kNever;
   options.command_for = [&](const sim::Job& as_run) {
-    disturbed = !as_run.injections.empty();
+    disturbed_at = kNever;
+    for (const vehicle::Fault& fault : as_run.injections) disturbed_at = std::min(disturbed_at, fault.at);
     return std::string();
   };
   options.on_verdict = [&](verify::Verdict verdict) {
-    if (disturbed) verdict.end.counters[kDisturbed] = 1;
+    // Another try would hide it.
+    const auto came_first = [&](const record::ProgramFailure& failure) {
+      return (failure.cause == "assertion" || failure.cause == "state") && failure.at <= disturbed_at;
+    };
+    if (disturbed_at != kNever && std::ranges::none_of(verdict.program_failures, came_first))
+      verdict.end.counters[kDisturbed] = 1;
     if (observer != nullptr) record::Reader(folder).replay(*observer);
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };

@@ -18,6 +18,7 @@ constexpr int kLooksBehind = 45;
 // Until the first server gives its files up in a deadlock, and then each further one.
 constexpr int kLooksInDeadlock = 45;
 constexpr int kLooksBetweenServers = 20;
+constexpr int kLooksBetweenWrites = 60;  // while they succeed
 
 struct Replica {
   bool has_leader = false;
@@ -58,17 +59,20 @@ std::vector<Holder> others_of(Connection& monitor, const ServerAddress& server, 
   return others;
 }
 
-// Every server runs and is heard, and yet a stream has no leader. Two foundings may have left none of them
-// with a quorum.
-bool is_deadlocked(const Holder& self, const std::vector<Holder>& others, const Settings& settings) {
-  return std::ranges::count_if(others, &Holder::stores) + 1 == std::ssize(settings.servers) &&
-         std::ranges::any_of(self.replicas, [](const auto& one) { return !one.second.has_leader; });
+// Two foundings may have left a stream with no quorum, or out of the list of streams.
+bool has_a_dead_stream(const Holder& self, const std::vector<Holder>& others) {
+  return std::ranges::any_of(self.replicas, [&](const auto& own) {
+    const auto disowns_it = [&](const Holder& other) {
+      return other.lists_the_streams && !other.replicas.contains(own.first);
+    };
+    return !own.second.has_leader || std::ranges::any_of(others, disowns_it);
+  });
 }
 
 // This server's replicas that are out of step. None unless the others can do without all of its replicas.
 Replicas stragglers(const Holder& self, const std::vector<Holder>& others, const Settings& settings) {
   Replicas own = self.replicas;
-  for (const Holder& other : others) {
+  for (const Holder& other : self.lists_the_streams ? std::span<const Holder>() : others) {
     for (const auto& [stream, theirs] : other.replicas) own.try_emplace(stream, Replica{.has_leader = true});
   }
   const std::size_t quorum = settings.servers.size() / 2 + 1;
@@ -107,18 +111,25 @@ void watch_for_being_left_out(const ServerAddress& server, const Settings& setti
   std::map<std::string, std::pair<Replica, int>> unchanged;  // for so many looks, by stream
   const auto turn =
       std::ranges::find(settings.servers, server.name(), &ServerAddress::name) - settings.servers.begin();
+  std::optional<Connection> client;  // of this server, whichever the worker uses
   int deadlocked_looks = 0;
+  int looks_since_write = 0;
   for (; !stop.stop_requested(); rest(1s, stop)) {
     Replicas found;
-    bool deadlocked = false;
     attempt([&] {
       if (!monitor) monitor.emplace(Settings{{server}, ""}, credentials, 0s, kMonitor);
       const Holder self = holder_of(*monitor, server.name());
       const std::vector<Holder> others = others_of(*monitor, server, settings);
       found = stragglers(self, others, settings);
-      deadlocked = is_deadlocked(self, others, settings);
+      // While a server is away, that may explain any standstill.
+      if (std::ranges::count_if(others, &Holder::stores) + 1 != std::ssize(settings.servers)) return;
+      if (!client) client.emplace(Settings{{server}, ""}, credentials, 0s);
+      const bool dead = has_a_dead_stream(self, others);
+      if (!dead && ++looks_since_write > kLooksBetweenWrites &&
+          attempt([&] { Store(*client).mark_streams(); }))
+        looks_since_write = 0;
+      deadlocked_looks = dead || looks_since_write > kLooksBetweenWrites ? deadlocked_looks + 1 : 0;
     });
-    deadlocked_looks = deadlocked ? deadlocked_looks + 1 : 0;
     bool left_out = deadlocked_looks >= kLooksInDeadlock + turn * kLooksBetweenServers;
     std::erase_if(unchanged, [&](const auto& one) {
       return !found.contains(one.first) || found.at(one.first) != one.second.first;

@@ -12,7 +12,7 @@ namespace kestrel::pool {
 
 // Calls `start_empty` whenever this server has long made no progress with a stream, while a quorum of the
 // others works without it, and has all that it could give them. As a last resort it does so if a stream stays
-// without a leader although every server is heard.
+// out of use although every server is heard.
 void watch_for_being_left_out(const ServerAddress& server, const Settings& settings,
                               const Credentials& credentials, const std::function<void()>& start_empty,
                               const std::stop_token& stop);

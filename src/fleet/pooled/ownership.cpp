@@ -28,6 +28,11 @@ bool Ownership::poll(bool may_take_over) {
   asked_ = Clock::now();
   std::optional<pool::Stored> to_write;
   if (owner_ || taking_over) to_write = {pool::text_of(Deed{id_, horizon_, ended_}), sequence_};
+  if (!to_write && sequence_ != 0 && deed_.checkpoint.failure.empty() && !failure_.empty()) {
+    Deed mended = deed_;
+    mended.checkpoint.failure = failure_;
+    to_write = {pool::text_of(mended), sequence_};
+  }
   findings_ = std::async(std::launch::async, &Ownership::consult, this, to_write, taking_over);
   return false;
 }
@@ -37,6 +42,14 @@ void Ownership::advance(const Checkpoint& checkpoint, bool ended) {
   if (horizon_.failure.empty()) horizon_.failure = known;
   if (ended != ended_ || horizon_.failure != known) wanted_since_ = Clock::now();
   ended_ = ended;
+}
+
+void Ownership::hear_of(const Deed& deed) {
+  if (!deed_.owner.empty()) return;
+  deed_ = deed;
+  horizon_ = deed.checkpoint;
+  failure_ = horizon_.failure;
+  vacant_ = false;
 }
 
 bool Ownership::is_sure() const {
@@ -63,15 +76,16 @@ void Ownership::take_in(const Findings& found, bool may_take_over) {
   const std::optional<Deed> deed = pool::parse_as<Deed>(found.deed.text);
   // If the engine has forgotten it, its owner gets the usual time to write it again.
   if (deed) deed_ = *deed;
-  vacant_ = deed_.owner.empty() || deed_.owner == id_;
-  if (found.written) {
+  if (!deed_.checkpoint.failure.empty()) failure_ = deed_.checkpoint.failure;
+  vacant_ = (deed_.owner.empty() && !standby_) || deed_.owner == id_;
+  if (found.written && deed_.owner == id_) {
     owner_ |= may_take_over;
     renewed_ = asked_;
   } else if (deed && deed->owner != id_) {
     resign();
     horizon_ = deed->checkpoint;
   }
-  if (horizon_.failure.empty()) horizon_.failure = deed_.checkpoint.failure;  // the command may have added it
+  if (horizon_.failure.empty()) horizon_.failure = failure_;  // another may have added it
 }
 
 }  // namespace kestrel::fleet::pooled

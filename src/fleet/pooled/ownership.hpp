@@ -10,8 +10,8 @@ namespace kestrel::fleet::pooled {
 
 class Ownership {
  public:
-  Ownership(pool::Store store, std::string job, std::uint64_t item)
-      : store_(store), job_(std::move(job)), item_(item) {}
+  Ownership(pool::Store store, std::string job, std::uint64_t item, bool standby)
+      : store_(store), job_(std::move(job)), item_(item), standby_(standby) {}
 
   // Never waits, so a vehicle flies on while the pool cannot be reached. Returns whether anything may have
   // changed.
@@ -24,6 +24,8 @@ class Ownership {
   void advance(const Checkpoint& checkpoint, bool ended = false);
   // Whether it has written the vehicle's end in the deed, and then read the journal.
   [[nodiscard]] bool has_confirmed_end() const { return owner_ && deed_.ended && renewed_ >= wanted_since_; }
+  // From its owner. It counts until this copy has read one itself.
+  void hear_of(const Deed& deed);
   void resign() { owner_ = ended_ = false; }
   void learn(const Journal& journal) {
     if (begins_with(journal, journal_)) journal_ = journal;
@@ -56,6 +58,7 @@ class Ownership {
   pool::Store store_;
   const std::string job_;
   const std::uint64_t item_;
+  const bool standby_;  // so it may find no deed only because the engine has forgotten it
   const std::string id_ = pool::unique_name();
   bool owner_ = false;
   bool vacant_ = false;  // the deed is this copy's already, or it has never seen one
@@ -63,7 +66,8 @@ class Ownership {
   bool landed_ = false;
   bool ended_ = false;
   Deed deed_;
-  Checkpoint horizon_;  // the deed's, or what its owner will write next
+  Checkpoint horizon_;   // the deed's, or what its owner will write next
+  std::string failure_;  // that any deed has had
   Journal journal_;
   std::uint64_t sequence_ = 0;
   int times_unchanged_ = 0;

@@ -1,5 +1,11 @@
 """What happens only once on a pool is neither flown away nor hidden."""
 
+import fcntl
+import json
+import os
+import select
+from pathlib import Path
+
 import pooled_fleets
 import pytest
 from pooled_fleets import Fleet, is_flying
@@ -71,3 +77,56 @@ def test_watch_shows_a_dead_machine_and_a_dead_pool(make_pool, binary, tmp_path)
         server.die()
         eventually(lambda: "the pool does not answer" in fetch(watch.url + "roll")[1], "an error", 300)
         assert fetch(watch.url + "metrics")[0] == 503
+
+
+def test_a_new_standby_does_not_erase_a_failure_that_the_servers_have_forgotten(make_pool):
+    pool = make_pool()
+    server, first = pool.servers[0].start(cores=0), pool.add_machine().start()
+    fails = "self.node.check(self.ticks != 1020 or os.environ['MACHINE'] != 'm1', 'too hot')"
+    fleet = Fleet(pool, "--vehicles", 1, "--standby", "--realtime", tick=fails)
+    fleet.command.kill()
+
+    def is_saved():
+        return any(
+            b"too hot" in file.read_bytes() for file in server.folder.glob("server/**/KEPT/msgs/*.blk")
+        )
+
+    eventually(is_saved, "the failure is on the server", 300)
+    first.pause()
+    server.die(), server.start(cores=0), pool.status()
+    second = pool.add_machine().start()
+    command = pool.submit(*fleet.arguments, name="again")
+    second.join.says("became the owner")
+    first.resume()
+    first.join.says("was replaced")
+    fleet.await_roll(lambda vehicle: vehicle["program_failed"] or vehicle["time_s"] > 1.5)
+    fleet.slow.unlink()
+    command.wait(1)
+
+
+@pytest.mark.parametrize("attempt", range(3))
+def test_an_injection_that_comes_as_a_flight_ends_does_not_cost_that_flight(make_pool, binary, attempt):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(is_flying)
+    bus = json.loads(next(machine.folder.glob("jobs/*/scratch/*/pids.json")).read_text())["bus"]
+    vehicle = parent_of(bus)
+    # The lock holds the request back until the vehicle's process has gone.
+    with (fleet.out / "pool/vehicle-001.lock").open("a") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        inject = pool.start([binary, "inject", fleet.out, "--vehicle", 1, "burst", "frames=1"], "inject")
+        files = Path(f"/proc/{inject.process.pid}/fd")
+        eventually(lambda: lock.name in map(os.path.realpath, files.iterdir()), "its wait", 300)
+        ended = os.pidfd_open(vehicle)
+        fleet.slow.unlink()
+        select.select([ended], [], [])
+        os.close(ended)
+    fleet.command.wait(0)
+    assert "disturbed" not in machine.join.output()
+
+
+def parent_of(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])

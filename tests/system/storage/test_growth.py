@@ -1,4 +1,4 @@
-"""What still grows with a run that has no retention limit, counted in ways that no machine's speed changes."""
+"""What still grows without a retention limit, counted in ways that no machine's speed changes."""
 
 import os
 import shutil

@@ -363,15 +363,16 @@ def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, 
     assert flags(capture.decode(capture.exported)[0]) == flags(capture.history)
 
 
-def test_a_message_that_error_frames_have_held_up_is_not_called_punctual(kestrel, root, tmp_path):
+def test_a_message_that_error_frames_have_held_up_is_not_called_punctual(kestrel, root, history_of, tmp_path):
     stock, held_up = (root / "tests/system/flatsat/old_history/vehicle.toml").read_text(), 0
-    for step in range(60):
-        burst = f'{{kind = "burst", bus = "both", frames = 120, at_ms = {20 + step / 3}}}'
+    # Each burst begins in the wait before a delivery.
+    for at_us in sorted({line["t"] for line in Capture(kestrel, tmp_path, stock, "", 0.1).history})[1:]:
+        burst = f'{{kind = "burst", bus = "both", frames = 52, at_ms = {at_us / 1000 - 0.6}}}'
         capture = Capture(kestrel, tmp_path, stock, burst, 0.1)
-        late = {line["pos"] for line in capture.history if line.get("late")}
-        told = {line["pos"]: line["t"] for line in capture.history}
+        first = {line["pos"]: line for line in reversed(history_of(tmp_path / "run", "--event", "deliver"))}
         for line in capture.decode(capture.exported)[0]:
-            if line.get("pos") in late and line["t"] < told[line["pos"]] - 3000:
+            member = first.get(line.get("pos"))
+            if member and line["t"] < member["t"] - 1500:
                 held_up += 1
                 assert line["late"] is not False, burst
     assert held_up > 0

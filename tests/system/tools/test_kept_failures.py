@@ -130,3 +130,20 @@ def test_a_shard_keeps_a_failure_until_its_programs_change(
     assert "PROGRAM FAILED" in kestrel("merge", out, status=1).stdout
     heater(program + "  # mended")
     assert fly() == (0 if end == "finished" else 2)
+
+
+def test_a_campaign_keeps_a_check_that_failed_before_a_kill(kestrel, heater, environment, tmp_path):
+    vehicle = heater(
+        """
+        def on_start(self): self.node.set_timer(30 * kestrel.MS)
+        def on_timer(self):
+            if hasattr(self, "failed"): os.kill(os.getpid(), 9)
+            if os.path.exists("tried"): return
+            self.failed = open("tried", "w")
+            self.node.check(False, "too hot")
+            self.node.set_timer(60 * kestrel.MS)
+        """
+    )
+    options = "--seeds 1 --duration 0.1 --no-random-faults --no-shrink --out out".split()
+    kestrel("campaign", vehicle, *options, cwd=tmp_path, env=environment, status=1)
+    assert list(summary_of(tmp_path / "out")["failures"]) == ["program/assertion"]
