@@ -36,6 +36,6 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | K18: fetches | Open. A history has no line for a fetch, so the record, the nodes' link and the checker would each need a new kind. The suite compares fetches with the log itself. | `test_fetching.py`; expected to fail: `test_the_history_shows_what_was_fetched` |
 | K18: what disks dropped just before a kill | Open. The entries are gone, and so is the part of the record with their sum. | expected to fail: `test_a_wrong_entry_that_was_dropped_after_the_record_broke_off_is_found` |
 | K37: 16 sets of choices | Open. Each change of the cuts doubles them, so a higher limit would only need a few more changes. Readings that have come to the same state would have to be merged. | expected to fail: `Crosswise.ManyChoicesStillGiveAFalseAlarm` |
-| A resumed live backup is excused | Open. Its disks really are of different ages, but no line says so. Calling two of three `old` would put every such run past the limits. | expected to fail: `test_a_resumed_backup_is_excused_only_for_a_disk_fault_that_it_shows` |
+| A resumed live backup is excused | Fixed by another developer: Timeliness is then `not judged`. | `test_disks_that_were_copied_one_after_another_resume_without_a_breach` |
 | K20: an export without its votes; a sender's pause | Open. A listener hears the same as from computers that pause, or from a sender that is slow. | expected to fail: `test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message`, `test_a_capture_is_not_blamed_for_a_senders_pause` |
 | K73: unrelated clocks | Open. Without a shared frame nothing gives their offset. Guessing it would change only the words of the remark. | expected to fail: `test_unrelated_clocks_that_share_no_frame_are_not_set_back` |

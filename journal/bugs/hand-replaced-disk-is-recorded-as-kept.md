@@ -8,7 +8,7 @@
 
 **Fix.** A computer says whether its disk is empty as it starts and as it loses power. One that has become empty in between is recorded so, and makes the replay `# inexact`.
 
-**Older copies (K36).** At a resume, a disk is `old` if it lacks more of what the record says it synced than 50 ms of traffic. `test_a_disk_that_was_put_back_by_hand_is_recorded_as_old` shows that.
+**Older copies (K36).** At a resume, a disk is `old` if it lacks more of what the record says it synced than can wait for an accept. `test_a_disk_that_was_put_back_by_hand_is_recorded_as_old` shows that.
 
 **Still open.** That needs a local disk whose computer ran until the part's orderly end. After a crash or a kill the record does not know what was synced, and a false `old` would excuse real losses.
 `test_a_disk_that_was_put_back_while_its_computer_was_down_is_recorded_as_old` is the known failure.

@@ -6,7 +6,7 @@
 
 **Cause.** A copy that had never read a deed took a missing one at once. The ousted owner then replaced all that it knew by the new deed.
 
-**Fix.** A copy also learns the deed from its owner's beacons, and a standby waits for a missing deed as for one that stands still. Any copy that has seen a failure in a deed writes it into one that lacks it.
+**Fix.** A copy also learns the deed from its owner's beacons, and a standby waits for a missing deed as for one that stands still. Any copy that has seen a failure, as the owner or in a deed, writes it into a deed that lacks it.
 
 **Cost.** A standby that starts with no owner waits 5 s.
 

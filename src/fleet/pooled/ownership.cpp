@@ -28,7 +28,7 @@ bool Ownership::poll(bool may_take_over) {
   asked_ = Clock::now();
   std::optional<pool::Stored> to_write;
   if (owner_ || taking_over) to_write = {pool::text_of(Deed{id_, horizon_, ended_}), sequence_};
-  if (!to_write && sequence_ != 0 && deed_.checkpoint.failure.empty() && !failure_.empty()) {
+  if (!to_write && owes_a_failure()) {
     Deed mended = deed_;
     mended.checkpoint.failure = failure_;
     to_write = {pool::text_of(mended), sequence_};
@@ -42,6 +42,7 @@ void Ownership::advance(const Checkpoint& checkpoint, bool ended) {
   if (horizon_.failure.empty()) horizon_.failure = known;
   if (ended != ended_ || horizon_.failure != known) wanted_since_ = Clock::now();
   ended_ = ended;
+  if (!horizon_.failure.empty()) failure_ = horizon_.failure;
 }
 
 void Ownership::hear_of(const Deed& deed) {

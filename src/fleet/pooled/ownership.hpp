@@ -40,6 +40,10 @@ class Ownership {
   [[nodiscard]] bool is_asking() const {
     return findings_.valid() && pool::Clock::now() - asked_ < std::chrono::milliseconds(50);
   }
+  // It knows of one that the stored deed lacks.
+  [[nodiscard]] bool owes_a_failure() const {
+    return sequence_ != 0 && deed_.checkpoint.failure.empty() && !failure_.empty();
+  }
   [[nodiscard]] bool has_landed_elsewhere() const { return landed_; }
   [[nodiscard]] const Checkpoint& horizon() const { return horizon_; }
   [[nodiscard]] const Deed& deed() const { return deed_; }
@@ -67,7 +71,7 @@ class Ownership {
   bool ended_ = false;
   Deed deed_;
   Checkpoint horizon_;   // the deed's, or what its owner will write next
-  std::string failure_;  // that any deed has had
+  std::string failure_;  // that any deed has had, or was to have
   Journal journal_;
   std::uint64_t sequence_ = 0;
   int times_unchanged_ = 0;

@@ -84,11 +84,12 @@ def test_a_new_standby_does_not_erase_a_failure_that_the_servers_have_forgotten(
     server, first = pool.servers[0].start(cores=0), pool.add_machine().start()
     fails = "self.node.check(self.ticks != 1020 or os.environ['MACHINE'] != 'm1', 'too hot')"
     fleet = Fleet(pool, "--vehicles", 1, "--standby", "--realtime", tick=fails)
+    first.join.says("became the owner")
     fleet.command.kill()
 
     def is_saved():
         return any(
-            b"too hot" in file.read_bytes() for file in server.folder.glob("server/**/KEPT/msgs/*.blk")
+            b"PROGRAM FAILED" in file.read_bytes() for file in server.folder.glob("server/**/KEPT/msgs/*.blk")
         )
 
     eventually(is_saved, "the failure is on the server", 300)

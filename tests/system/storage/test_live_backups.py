@@ -100,23 +100,6 @@ def test_volumes_that_are_put_back_after_a_resume_are_read_and_kept(kestrel, six
         assert kestrel("history", backup, *span).stdout == lines
 
 
-def resumed_from_uneven_disks(kestrel, six, held):
-    copy = held(six, 7.1)
-    copy(1, "record.kr", "injections.jsonl", "id")
-    for node in range(3):
-        backup = copy(3 + 2 * node, f"disks/node-0{node}")
-    kestrel("run", six, "--duration", 1, "--in-process", "--resume", "--out", backup)
-    return backup
-
-
-@pytest.mark.known_failure("no line says that the disks which were copied first are old")
-def test_a_resumed_backup_is_excused_only_for_a_disk_fault_that_it_shows(kestrel, six, held, history_of):
-    faults = history_of(resumed_from_uneven_disks(kestrel, six, held), "--event", "fault")
-    excused = any(line["kind"] == "scarce" for line in faults)
-    with known_breach():
-        assert not excused or any(line.get("disk") == "old" for line in faults)
-
-
 @pytest.mark.known_failure(
     "what a disk dropped is gone, and its sum was in the part of the record that was lost"
 )

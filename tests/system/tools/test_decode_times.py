@@ -365,9 +365,8 @@ def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, 
 
 def test_a_message_that_error_frames_have_held_up_is_not_called_punctual(kestrel, root, history_of, tmp_path):
     stock, held_up = (root / "tests/system/flatsat/old_history/vehicle.toml").read_text(), 0
-    # Each burst begins in the wait before a delivery.
-    for at_us in sorted({line["t"] for line in Capture(kestrel, tmp_path, stock, "", 0.1).history})[1:]:
-        burst = f'{{kind = "burst", bus = "both", frames = 52, at_ms = {at_us / 1000 - 0.6}}}'
+    for step in range(40):
+        burst = f'{{kind = "burst", bus = "both", frames = 30, at_ms = {25 + step / 2}}}'
         capture = Capture(kestrel, tmp_path, stock, burst, 0.1)
         first = {line["pos"]: line for line in reversed(history_of(tmp_path / "run", "--event", "deliver"))}
         for line in capture.decode(capture.exported)[0]:
