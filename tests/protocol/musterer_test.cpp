@@ -127,9 +127,14 @@ TEST_F(Mustering, LetsNoCableAnswerForTheDead) {
   EXPECT_EQ(wanted(), call(kX | kY));
 }
 
-TEST_F(Mustering, IgnoresACutCable) {
-  muster(kX, plan().musters.nodes, 3);
-  EXPECT_EQ(wanted(), call(kX));
+TEST_F(Mustering, IgnoresACutCableOnceItsMembersHaveOutlivedACall) {
+  muster(0, plan().musters.nodes, 3);
+  EXPECT_EQ(wanted(), call(plan().musters.nodes));
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    next_cycle();
+    muster(kX, plan().musters.nodes, 3);
+    EXPECT_EQ(wanted(), call(kX));
+  }
 }
 
 TEST_F(Mustering, CallsBothSidesIfBothCablesAreCut) {

@@ -152,12 +152,21 @@ def test_a_short_pause_ends_no_answers_for_good(frames_of, nine):
 
 def test_a_cut_cable_brings_no_life_signs_back_but_one_lost_link_does(frames_of, nine, slots_of):
     def answering(*faults):
-        senders = {frame.sender for frame in frames_of(nine, 0.15, *faults) if frame.kind == "life_sign"}
-        return senders & set(slots_of(nine))
+        quiet = slots_of(nine)
+        return [
+            frame
+            for frame in frames_of(nine, 0.15, *faults)
+            if frame.kind == "life_sign" and frame.sender in quiet
+        ]
 
     half = [node["name"] for node in tomllib.loads(nine.read_text())["node"][::2]]
-    assert answering(fault("split", 5, bus="b", side=half)) == set()
-    assert answering(fault("link_down", 5, bus="b", node="sun-1")) == {"sun-1"}
+    # Only their answers in the first cycle tell a cut from another cable that answers for the dead.
+    first = answering(fault("split", 5, bus="b", side=half))
+    assert (
+        len(first) == len({frame.sender for frame in first})
+        and max(frame.start_ms for frame in first) < 5 + 20
+    )
+    assert {frame.sender for frame in answering(fault("link_down", 5, bus="b", node="sun-1"))} == {"sun-1"}
 
 
 def test_can_fd_vehicles_have_musters_too(kestrel, simulate, slots_of, tmp_path):
@@ -185,7 +194,6 @@ def test_short_cuts_change_no_history(kestrel, nine, tmp_path):
     assert len(histories) == 1
 
 
-@pytest.mark.known_failure("a cable that lacks over f members is taken for cut", "membership/removal-time")
 def test_one_bad_cable_keeps_no_dead_node_in_the_view(kestrel, simulate, frames_of, slots_of, nine, tmp_path):
     """Two nodes die just after a third has rebooted, and flips on bus b answer for all three."""
     nodes = {slot: node for node, slot in slots_of(nine).items()}
@@ -202,5 +210,4 @@ def test_one_bad_cable_keeps_no_dead_node_in_the_view(kestrel, simulate, frames_
         faults += [fault("flip", now_ms - 0.001, bus="b", bit=bits + 4 + slot) for slot in silent]
     summary = simulate(nine, write_scenario(tmp_path, (died_ms + 70) / 1000, *faults), judged=False)
     assert summary["omissions"] > 0 and summary["share_within_bound"] == 1
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0

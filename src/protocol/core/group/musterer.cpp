@@ -15,6 +15,7 @@ void Musterer::on_beat(NodeSet doubted) {
   const Roster& roster = machine_.roster();
   if (roster.slot() >= kCallBeats) count_.open = false;
   if (roster.slot() != 0 || plan.musters.nodes == 0) return;
+  beyond_cut_ = (beyond_cut_ | suspects_) & count_.on_one_cable & roster.view();
   begin();
   doubted &= roster.view();
   const NodeSet later = doubted & -(last_checked_ << 1);
@@ -36,6 +37,7 @@ void Musterer::on_result(const can::Event& event) {
   if (!count_.open || count_.results_due == 0) return;
   if (event.working != 0) {
     const NodeSet missing = missing_in(event);
+    count_.on_one_cable |= count_.missing.value_or(missing) ^ missing;
     count_.missing = missing_on_both(count_.missing.value_or(missing), missing);
   }
   if (--count_.results_due == 0 && count_.missing) vote(*count_.missing);
@@ -49,12 +51,15 @@ NodeSet Musterer::missing_in(const can::Event& result) const {
   return missing & machine_.roster().view();
 }
 
-// Either cable may be the bad one, and forge answers. But one that alone lacks more members than can have
-// failed is cut, and to call all those would bring their life-signs back. If both are, the log must sort them
-// out.
+// Either cable may be the bad one, and forge answers. But to call all that a cut cable lacks would bring
+// their life-signs back. So one is ignored if it alone lacks more members than can have failed, and one of
+// those has outlived a call. If both are cut, the log must sort them out.
 NodeSet Musterer::missing_on_both(NodeSet one, NodeSet other) const {
-  const bool one_is_cut = std::popcount(one & ~other) > most_failed();
-  const bool other_is_cut = std::popcount(other & ~one) > most_failed();
+  const auto is_cut = [&](NodeSet lacks) {
+    return std::popcount(lacks) > most_failed() && (lacks & beyond_cut_) != 0;
+  };
+  const bool one_is_cut = is_cut(one & ~other);
+  const bool other_is_cut = is_cut(other & ~one);
   return one_is_cut == other_is_cut ? one | other : one_is_cut ? other : one;
 }
 

@@ -55,6 +55,7 @@ class Musterer {
     int votes = 0;                                          // those that had a sound cable
     int results_due = 0;                                    // of the last frame
     std::optional<NodeSet> missing{};                       // on its first sound cable
+    NodeSet on_one_cable = 0;                               // have answered only there, in some muster
     std::array<NodeSet, kMostMustersNeeded> missed_over{};  // set i has been missing more than i times
   };
 
@@ -71,7 +72,8 @@ class Musterer {
   Transmitter& transmitter_;
   Count count_;
   NodeSet suspects_ = 0;
-  NodeSet checked_ = 0;  // the doubted node whose turn this cycle is
+  NodeSet beyond_cut_ = 0;  // have outlived a call, and been missing on one cable ever since
+  NodeSet checked_ = 0;     // the doubted node whose turn this cycle is
   NodeSet last_checked_ = 0;
   bool second_ = false;
 };
