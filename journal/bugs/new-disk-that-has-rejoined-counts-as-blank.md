@@ -10,3 +10,6 @@
 no such call is under way. That needs the founding's model first. It would also add a sync to such a rejoin.
 
 **Test.** `test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join`, expected to fail.
+
+**A second look.** Only an admission shows that a majority has votes *now*. A confirmed snapshot shows that only once each voucher has sent more than the 32 frames that a babbler can repeat, which takes 80 ms.
+Holding back just the first view until the sync would pass the test and help nobody: the same two faults would stop the same group, and only the checker would excuse it. Neither was built.

@@ -44,3 +44,12 @@ and hidden; this was reasoned about and not reproduced. One era that outgrows a 
 The gates were [replaced](blank-disk-stops-a-quorum-for-good.md) by a skip in steps.
 
 A tester (a model) filed the cost with five computers, one dead, one blank and one failing, as dead-blank-and-failing-disk-stop-five-computers. Its expected failure is `test_five_computers_start_with_one_dead_one_blank_and_one_failing`.
+
+## K14 and K28, looked at again
+
+K14 names what this entry first left, and the blocks have cured both of its cases. The second, a long skip that was called and not founded, had no test. It is now
+`test_an_era_after_a_skip_that_was_cut_short_is_not_hidden`. What remains is one era that lasts for over three years of Kestrel-9 while two disks are away, and is then hidden by a disk as old as that.
+
+No design can start five computers with A missing, B blank and C failing. That founding reads C, D and E, and writes only B, D and E. Within the stated limits, B can be replaced again,
+D put back, and E missing instead of A. That founding reads A, C and D as they were, and must choose higher positions than the first. But the same two can happen in the other order, from the same bytes.
+Each would have to be above the other.

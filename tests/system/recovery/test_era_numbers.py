@@ -25,6 +25,36 @@ def test_a_computer_that_flaps_beside_a_blank_disk_uses_up_few_eras(simulate, hi
     assert 0 < history_of(tmp_path / "run", "--event", "accept")[-1]["pos"] >> 30 < 1000
 
 
+def eras_used(simulate, history_of, folder, seconds, *faults):
+    vehicle = write_vehicle(folder, FIVE[:3], ["imu"], stream("rate", "imu", 10))
+    shutil.rmtree(folder / "run", ignore_errors=True)
+    simulate(vehicle, write_scenario(folder, seconds, *faults), judged=False)
+    simulate(vehicle, write_scenario(folder, 0.3), "--resume", judged=False)
+    return history_of(folder / "run", "--event", "accept")[-1]["pos"] >> 30
+
+
+@pytest.mark.parametrize("node", ["c0", "c2"])
+@pytest.mark.parametrize("down_ms", [2, 4])
+def test_a_computer_that_always_dies_as_it_records_a_call_uses_up_no_eras(
+    simulate, history_of, tmp_path, node, down_ms
+):
+    """It follows a call 20 ms into each life, and dies before its sync has ended."""
+    faults = fault("power_cycle", 100, for_ms=10, disk="empty", nodes=["c1"]), crash(
+        node, 111, every_ms=25, restart_after_ms=down_ms
+    )
+    soon, later = (eras_used(simulate, history_of, tmp_path, seconds, *faults) for seconds in (1, 3))
+    assert 0 < soon == later
+
+
+@pytest.mark.known_failure("each founding takes a number for each computer, of 2^23")
+def test_era_numbers_last_for_a_mission_of_restarts(simulate, history_of, tmp_path):
+    in_a_second = eras_used(
+        simulate, history_of, tmp_path, 1, fault("power_cycle", 50, every_ms=100, for_ms=5)
+    )
+    with known_breach():
+        assert in_a_second * 15 * 365 * 86_400 < 2**23
+
+
 @pytest.mark.parametrize("seed", range(1, 7))
 def test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk(
     simulate, history_of, tmp_path, seed
@@ -115,6 +145,29 @@ def test_a_majority_goes_on_if_the_blank_disk_dies_during_the_skip(simulate, tmp
     again = [crash(node, 600, restart_after_ms=10) for node in FIVE[:3]]
     faults = *restart(FIVE, ["c4"], "c3"), crash("c3", at_ms), *again
     assert simulate(vehicle, write_scenario(tmp_path, 1, *faults))["group_restarts"] == 2
+
+
+@pytest.mark.parametrize("at_ms", range(258, 286, 2))
+def test_an_era_after_a_skip_that_was_cut_short_is_not_hidden(simulate, history_of, tmp_path, at_ms):
+    """c0 alone may have its number, and brings it to an era that two disks miss."""
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
+    disks = tmp_path / "run/disks"
+
+    def resume_without(*absent):
+        away = [{"kind": "crash", "node": node, "at_power_on": True} for node in absent]
+        simulate(vehicle, write_scenario(tmp_path, 0.2, *away), "--resume", judged=False)
+        return [view["pos"] for view in history_of(tmp_path / "run", "--node", "imu", "--event", "view")]
+
+    cut = crash("c0", at_ms), *(crash(node, at_ms, restart_after_ms=10) for node in FIVE[1:4])
+    faults = *restart(FIVE, ["c4"], "c3"), *cut, fault("restart", at_ms + 10, node="c4")
+    simulate(vehicle, write_scenario(tmp_path, 0.8, *faults), judged=False)
+    shutil.copytree(disks / "node-01", tmp_path / "old")
+    before = resume_without("c3", "c4")
+    for node in "node-01", "node-02":
+        shutil.rmtree(disks / node)
+    shutil.copytree(tmp_path / "old", disks / "node-01")
+    views = resume_without("c0")
+    assert len(views) > len(before) and views == sorted(views)
 
 
 @pytest.mark.known_failure("six of nine disks can be hidden", "recovery/rejoin-time", "recovery/refill-time")
