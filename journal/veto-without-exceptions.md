@@ -28,3 +28,16 @@ in docs/proving.md fall by one, since the 60 bit times that three computers wait
   readers wait for a second veto only from a node that owes one.
 - **Every veto answers a vouch or the objection.** A quiet member may sleep until the first veto. Once disputes ended sooner, the young log's check failed again, so that veto now prolongs the wait.
 - **An objection for each computer that differs.** Not built: a computer with another log objects to the others' vouches anyway, so letting any objection stop everyone costs next to nothing.
+
+## Is anything left to try against a second fault? (K11)
+
+The last of the sweep's misreadings is [fixed](bugs/misreading-is-carried-on-past-its-veto.md). For a sender that stops, silence must stop meaning consent, so each message needs a word from its sender after its frame.
+
+| form of that word | why not |
+| --- | --- |
+| A frame for each message | Kestrel-9 sends 6,000 a second. At 47 bits or more each, that is over a quarter of a bus that is 82% full. |
+| The sender's next frame or life-sign | It may be 15 ms away. The order is total, so attitude messages would wait behind it. |
+| A bit in a muster after each round | A forged or stale bit is again one second fault, and stock adapters have no musters. |
+| A longer check in the frame | Eight bytes leave no room, and it only lowers the odds. Vehicles with room have it. |
+
+The first would work on a bus with that much to spare, at the price of dropping the last messages of every node that crashes. We built none of them.

@@ -10,6 +10,6 @@
 
 **Cost.** With stock adapters, or after an overflow, a founding waits for two beats.
 
-**Still open.** Two majorities that are cut off from each other as one of them founds still both run (K13). Once the cut ends, a frame of one plan is a valid frame of the other, and may be delivered before any frame shows a plan.
+Two majorities that are cut off from each other as they found are [another entry](two-groups-that-begin-apart-both-run.md).
 
-**Test.** `OtherPlan.AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut`, and the known failure `OtherPlan.GroupsThatBeginApartStillBothRunOnceTheCutIsMended`.
+**Test.** `OtherPlan.AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut`.

@@ -1,6 +1,7 @@
 // No two flipped bits make a node deliver what nobody sent, or lose what was accepted.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -68,6 +69,14 @@ TEST(CrcEscape, NoFrameOfAnyKindCanBeMisreadToDoHarm) {
   for (std::size_t kind = 0; kind <= protocol::core::kControlKinds; ++kind)
     EXPECT_TRUE(exhaustion.kinds.contains(static_cast<Kind>(kind))) << "no frame of kind " << kind;
   EXPECT_GT(exhaustion.played, 0);
+}
+
+// A known failure. Their senders do not search them.
+TEST(CrcEscape, SomeControlFramesAreStillFragile) {
+  const auto attempts = distinct_frames(job_of("kestrel-9", "campaign/every_frame.toml"));
+  const auto fragile =
+      std::ranges::count_if(attempts, [](const record::Attempt& one) { return can::fragile(one.frame); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragile, 0), "fragile");
 }
 
 TEST(CrcEscape, NorOnOtherVehicles) {

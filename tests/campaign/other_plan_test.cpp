@@ -1,7 +1,6 @@
 // Computers whose software was built for a vehicle with other nodes, so that even their beats have other
 // identifiers. The fault `wrong_plan` only adds a stream.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "deploy/deployment.hpp"
 #include "rehearsal.hpp"
@@ -19,16 +18,22 @@ class Mixed final : public deploy::Deployment {
         odd_(deploy::deploy(odd, deploy::kDefaultProtocol)),
         odd_nodes_(odd_nodes) {}
 
+  [[nodiscard]] const Deployment& of(NodeId node) const {
+    return contains(odd_nodes_, node) ? *odd_ : *usual_;
+  }
   [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
                                                             protocol::Ports ports) const override {
-    return (contains(odd_nodes_, node) ? odd_ : usual_)->make_stack(node, ports);
+    return of(node).make_stack(node, ports);
   }
   [[nodiscard]] deploy::FrameLabel label(const can::Frame& frame) const override {
     return usual_->label(frame);
   }
-  [[nodiscard]] bool joins_buses() const override { return true; }
+  [[nodiscard]] bool joins_buses() const override { return usual_->joins_buses(); }
   [[nodiscard]] bool checks_plan() const override { return true; }
-  [[nodiscard]] int topic(const can::Frame& frame) const override { return usual_->topic(frame); }
+  // All nodes share it, so a frame on which the plans differ must wake them.
+  [[nodiscard]] int topic(const can::Frame& frame) const override {
+    return usual_->topic(frame) == odd_->topic(frame) ? usual_->topic(frame) : protocol::kAlarmTopic;
+  }
 
  private:
   std::unique_ptr<Deployment> usual_;
@@ -55,10 +60,14 @@ struct Accepts : record::Observer {
 struct LastVouches : record::Observer {
   void on_attempts(std::span<const record::Attempt> attempts) override {
     for (const record::Attempt& one : attempts) {
-      if (one.purpose == can::Purpose::vote)
-        for_each_node(one.senders, [&](NodeId node) { at[node] = one.end; });
+      if (one.end > until) continue;  // a group may begin as the other is shut down
+      for_each_node(one.senders, [&](NodeId node) {
+        if (mixed->of(node).label(one.frame).purpose == can::Purpose::vote) at[node] = one.end;
+      });
     }
   }
+  const Mixed* mixed = nullptr;
+  Nanos until{};
   std::map<NodeId, Nanos> at;
 };
 
@@ -90,30 +99,36 @@ TEST(OtherPlan, AMajorityOfTheOldComputersFoundsNoGroupBesideTheNewOne) {
   }
 }
 
-vehicle::Vehicle four_nodes(NodeSet computers, std::string_view hardware) {
+vehicle::Vehicle some_nodes(NodeSet computers, std::string_view hardware, int nodes = 4) {
   std::string text =
       fmt::format("bound = {{crashes = 0}}\nclasses = {{control = 50}}\nhardware = {{{}}}\n", hardware);
-  for (int node = 0; node < 4; ++node)
+  for (int node = 0; node < nodes; ++node)
     text += fmt::format("[[node]]\nname = 'n{}'\nrole = '{}'\n", node,
                         contains(computers, node) ? "computer" : "sensor");
   return vehicle::parse_vehicle(text);
 }
 
+std::map<NodeId, Nanos> last_vouches(const sim::Job& job, const Mixed& mixed) {
+  LastVouches last;
+  last.mixed = &mixed;
+  last.until = job.scenario.duration;
+  sim::Extras extras;
+  extras.observers = {&last};
+  extras.deployment = &mixed;
+  EXPECT_FALSE(delivered_wrong_data(sim::run_in_memory(job, extras)));
+  return last.at;
+}
+
 // The first two nodes have one plan, whose computer is n0. The others' is n2, which starts during that fault.
 std::map<NodeId, Nanos> last_vouches(std::string_view hardware, std::string_view fault) {
   sim::Job job;
-  job.vehicle = four_nodes(0b101, hardware);  // so that both have disks
+  job.vehicle = some_nodes(0b101, hardware);  // so that both have disks
   job.scenario = vehicle::parse_scenario(
       fmt::format("duration_s = 1\nfault = [{}, {}]",
                   "{kind = 'crash', node = 'n2', at_power_on = true, restart_after_ms = 200}", fault),
       job.vehicle);
-  const Mixed mixed(four_nodes(0b1, hardware), four_nodes(0b100, hardware), 0b1100);
-  LastVouches last;
-  sim::Extras extras;
-  extras.observers = {&last};
-  extras.deployment = &mixed;
-  sim::run_in_memory(job, extras);
-  return last.at;
+  const Mixed mixed(some_nodes(0b1, hardware), some_nodes(0b100, hardware), 0b1100);
+  return last_vouches(job, mixed);
 }
 
 TEST(OtherPlan, AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut) {
@@ -128,13 +143,48 @@ TEST(OtherPlan, AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut) {
   }
 }
 
-// A known failure. Neither has heard the other's founding.
-TEST(OtherPlan, GroupsThatBeginApartStillBothRunOnceTheCutIsMended) {
+// Neither has heard the other's founding.
+TEST(OtherPlan, OneOfTwoGroupsThatBeganApartEndsOnceTheCutIsMended) {
   auto last = last_vouches("guardian = false",
                            "{kind = 'split', bus = 'both', side = ['n0', 'n1'], at_ms = 50, for_ms = 400},"
                            "{kind = 'crash', node = 'n3', at_power_on = true, restart_after_ms = 200}");
   const Nanos both_ran_until = std::min(last[0], last[2]);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(both_ran_until, 451ms), "both_ran_until");
+  EXPECT_LT(both_ran_until, 451ms);
+  EXPECT_GT(std::max(last[0], last[2]), 990ms);
+}
+
+// Each plan has three computers and a sensor, which all send. One may have further nodes, and so other beats.
+TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
+  const auto plan = [](NodeSet computers, int nodes, std::string_view hardware) {
+    std::string text = to_toml(some_nodes(computers, hardware, nodes));
+    for (int node = 0; node < 8; ++node)
+      text += fmt::format(
+          "[[stream]]\nname = 's{0}'\nsender = 'n{0}'\nclass = 'control'\nbytes = 8\nperiod_ms = 40\n", node);
+    return vehicle::parse_vehicle(text);
+  };
+  for (const char* hardware : {"guardian = false", "adapter = 'stock', reaction_us = 1000"}) {
+    for (int seed = 1; seed <= 20; ++seed) {
+      const int nodes = 8 + seed % 3;
+      sim::Job job;
+      job.vehicle = plan(0x77, nodes, hardware);
+      std::string faults = fmt::format(
+          "{{kind = 'split', bus = 'both', side = ['n0', 'n1', 'n2', 'n3'], at_ms = 10, for_ms = {}}}",
+          800 + 1.7 * seed);
+      for (int node = 4; node < nodes; ++node)
+        faults += fmt::format(
+            ", {{kind = 'crash', node = 'n{}', at_power_on = true, restart_after_ms = 500}}", node);
+      job.scenario = vehicle::parse_scenario(
+          fmt::format("duration_s = 2\nseed = {}\nfault = [{}]", seed, faults), job.vehicle);
+      const Mixed mixed(plan(0x70, nodes, hardware), plan(0x07, 8, hardware), 0x0F);
+      auto last = last_vouches(job, mixed);
+      const Nanos one = std::max({last[0], last[1], last[2]});
+      const Nanos other = std::max({last[4], last[5], last[6]});
+      EXPECT_GT(std::min(one, other), 790ms) << "they did not both begin: " << hardware << ", " << seed;
+      const Nanos to_next_banner = 5 * job.vehicle.bound.removal;
+      EXPECT_LT(std::min(one, other), 870ms + to_next_banner) << hardware << ", " << seed;
+      EXPECT_GT(std::max(one, other), 1950ms) << hardware << ", " << seed;
+    }
+  }
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.

@@ -1,4 +1,5 @@
-"""Shrunk runs from campaigns, each of which shows a row of docs/known-issues.md. They are in tests/open_bugs.
+"""Shrunk runs from campaigns, each of which shows a row of docs/known-issues.md. They are in tests/open_bugs,
+and move to tests/cured_bugs with their cure.
 
 Any change on the wire can spare one run by chance, so each is also tried with other seeds and later faults.
 """
@@ -27,6 +28,7 @@ BUGS = {
     "removal-behind-a-carry": ([REMOVAL], []),
     "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
+    "spares-stand-after-a-short-outage": (PUT_OUT, []),
     "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
     "stock-cut-under-a-babbler": (PUT_OUT, []),
@@ -42,20 +44,30 @@ def marked(name):
     return pytest.param(name, marks=pytest.mark.known_failure(name, *signs, *others))
 
 
-@pytest.mark.parametrize("name", [marked(folder.name) for folder in sorted((TESTS / "open_bugs").iterdir())])
-def test_no_seed_or_instant_shows_the_bug(simulate, tmp_path, name):
-    folder, file = TESTS / "open_bugs" / name, tmp_path / "scenario.toml"
+def signs_in_each_try(simulate, tmp_path, folder):
+    file = tmp_path / "scenario.toml"
     scenario = tomllib.loads((folder / "scenario.toml").read_text())
     for _ in range(TRIES):
         file.write_text(to_toml(scenario))
         simulate(folder / "vehicle.toml", file, judged=False)
-        shown = failures_in(tmp_path / "run").keys() & set(BUGS[name][0])
-        with known_breach():
-            assert not shown
+        yield failures_in(tmp_path / "run").keys() & set(BUGS[folder.name][0])
         scenario["seed"] += 1
         for fault in scenario.get("fault", []):
             if "at_ms" in fault:
                 fault["at_ms"] = round(fault["at_ms"] + SHIFT_MS, 6)
+
+
+@pytest.mark.parametrize("name", [marked(folder.name) for folder in sorted((TESTS / "open_bugs").iterdir())])
+def test_no_seed_or_instant_shows_the_bug(simulate, tmp_path, name):
+    for shown in signs_in_each_try(simulate, tmp_path, TESTS / "open_bugs" / name):
+        with known_breach():
+            assert not shown
+
+
+@pytest.mark.parametrize("name", [folder.name for folder in sorted((TESTS / "cured_bugs").iterdir())])
+def test_no_seed_or_instant_brings_the_bug_back(simulate, tmp_path, name):
+    for shown in signs_in_each_try(simulate, tmp_path, TESTS / "cured_bugs" / name):
+        assert not shown
 
 
 def test_the_campaign_of_the_flatsats_walkthrough_meets_none(kestrel, root, tmp_path):

@@ -1,7 +1,7 @@
 """Promised times that a few plain faults still break. docs/known-issues.md has a row for each."""
 
 import pytest
-from known import HELD_UP, known_breach
+from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 COMPUTERS = ["a", "b", "c"]
@@ -48,12 +48,10 @@ def test_three_unhurried_swaps_cost_no_refusal(simulate, six, tmp_path):
         assert summary["refused"] == 0
 
 
-@pytest.mark.known_failure("the group must repair its log first", *HELD_UP)
 def test_a_short_babble_beside_two_failed_computers_costs_no_deadline(simulate, root):
     scenario = root / "experiments/worst-attitude/short-babble.toml"
     summary = simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0
 
 
 @pytest.mark.known_failure("a destroyed vouch delays the first view, and not the clocks")
@@ -70,7 +68,6 @@ def test_a_long_burst_on_the_first_view_costs_no_release(kestrel, history_of, ro
             assert first["t"] <= 100
 
 
-@pytest.mark.known_failure("deliveries wait for a veto after any objection", *HELD_UP)
 def test_brief_cuts_of_two_computers_cost_no_deadline(simulate, root, tmp_path):
     cuts = [
         fault("link_down", 126.679, node=node, bus="both", for_ms=1.327, every_ms=100.137)
@@ -80,11 +77,9 @@ def test_brief_cuts_of_two_computers_cost_no_deadline(simulate, root, tmp_path):
         scenario = write_scenario(tmp_path, 4, *cuts, seed=seed)
         summary = simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
         assert summary["exclusions"] > 0
-        with known_breach():
-            assert summary["violations"] == 0
+        assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("a guardian passes a repeated objection in every beat", *HELD_UP)
 def test_a_guarded_babbler_that_repeats_an_objection_costs_no_deadline(simulate, root, tmp_path):
     cut = fault("link_down", 100, node="computer-2", bus="both", for_ms=0.5)
     babble = fault("babble", 106, node="computer-2", own_frames=True, for_ms=1500)
@@ -92,5 +87,12 @@ def test_a_guarded_babbler_that_repeats_an_objection_costs_no_deadline(simulate,
         scenario = write_scenario(tmp_path, 1.7, cut, babble, seed=seed)
         summary = simulate(root / "vehicles/loop-rates.toml", scenario, judged=False)
         assert summary["views"] > 1
-        with known_breach():
-            assert summary["violations"] == 0
+        assert summary["violations"] == 0
+
+
+@pytest.mark.parametrize("node, tick_ms", [("fc-b", 270), ("fc-a", 277.5)])
+def test_a_cut_of_one_computer_that_ends_in_a_tick_costs_no_deadline(simulate, root, tmp_path, node, tick_ms):
+    for for_ms in 8.161, *(7.9 + 0.047 * step for step in range(10)):
+        cut = fault("link_down", tick_ms - 7.657, node=node, bus="both", for_ms=for_ms)
+        summary = simulate(root / "vehicles/kestrel-9.toml", write_scenario(tmp_path, 0.42, cut, seed=3))
+        assert summary["exclusions"] == 1

@@ -17,7 +17,8 @@ class LifeSigns {
     while (slot_ < context.plan.quiet_beats && !contains(context.plan.slots[slot_], context.self)) ++slot_;
   }
 
-  void on_carry() { hasty_beats_ = context_.plan.quiet_beats + 2; }
+  // Until a whole cycle has passed at the usual pace, since the guardian counts from the last of either form.
+  void on_carry() { hasty_beats_ = 2 * context_.plan.quiet_beats + 2; }
   void on_beat() {
     if (hasty_beats_ > 0) --hasty_beats_;
   }

@@ -4,6 +4,7 @@ namespace kestrel::protocol::core {
 
 void Scribe::hold_from(Position position) {
   held_from_ = withheld_from_ = position;
+  witnessed_ = given_ = 0;
   mender_.begin();
 }
 
@@ -12,13 +13,22 @@ void Scribe::on_entries(Position first, std::span<const Entry> entries) {
   const auto is_out = [&](const Entry& entry) {
     return !membership_.is_member() || (entry.is_view() && !contains(entry.members(), context_.self));
   };
-  const std::span delivered(entries.begin(),
-                            membership_.leaves() ? entries.end() : std::ranges::find_if(entries, is_out));
+  const std::span delivered(entries.begin(), std::ranges::find_if(entries, is_out));
   context_.ports.store->write(first, delivered);
   if (delivered.size() < entries.size()) withheld_from_ = first + delivered.size();
 }
 
-void Scribe::write_withheld(bool overdue, bool needed) {
+void Scribe::on_sign_of(NodeId node, NodeSet members, Nanos at) {
+  witnesses_ &= members;
+  if (contains(witnesses_, node) && at >= given_at_ + context_.timing.lull) witnessed_ = given_;
+}
+
+void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {
+  if (given_ <= std::max(witnessed_, withheld_from_)) {
+    given_ = chain_.given();
+    given_at_ = context_.now;
+    witnesses_ = members & ~only(context_.self);
+  }
   if (!overdue && !chain_.forgetful() && mender_.has_hole_below(held_from_)) return;
   const bool member = membership_.is_member();
   if (withheld_from_ < chain_.oldest()) {
@@ -26,15 +36,15 @@ void Scribe::write_withheld(bool overdue, bool needed) {
     // The others may be waiting too, so what it has delivered since would otherwise reach no disk.
     hold_from(std::max(admitted_at_, chain_.oldest()));
   }
-  const Position stored = frontier_.stored();
+  const Position stored = std::max(frontier_.stored(), witnessed_);
   for (; withheld_from_ < chain_.given(); ++withheld_from_) {
     const std::span<const Entry> entry = chain_.given_from(withheld_from_).first(1);
     const bool delivered = withheld_from_ < stored || (member && withheld_from_ >= admitted_at_);
-    if (!delivered && !membership_.leaves() && !entry[0].is_view()) return;
+    if (!delivered && !entry[0].is_view()) return;
     context_.ports.store->write(withheld_from_, entry);
-    if (needed) journal_.hurry();
+    if (needed && (!membership_.leaves() || withheld_from_ < frontier_.stored())) journal_.hurry();
   }
-  if (!(member || membership_.leaves()) || withheld_from_ != chain_.given()) return;
+  if (!member || withheld_from_ != chain_.given()) return;
   withheld_from_ = kNoPosition;
   journal_.hurry();
 }

@@ -2,7 +2,8 @@
 //
 // A message must reach an application before it reaches a disk, or it could be accepted although every member
 // has given the log up. So what this computer has not delivered is *withheld* until another disk has had it.
-// A leaver cannot wait, since it delivers nothing more and its disk may be needed for good.
+// A leaver's disk may be needed for good, so it also goes by the next frame of a *witness*: a node that
+// has been a member since before those entries were given.
 //
 // Entries beyond a hole wait too. They would outlive it, if those who hold what is missing crashed before
 // their next sync.
@@ -32,9 +33,12 @@ class Scribe {
   void on_admission(Position view) { admitted_at_ = view; }
   // They are about to be delivered.
   void on_entries(Position first, std::span<const Entry> entries);
+  // Of a leaver: that node has vouched for this log, or sent data or a life-sign. `members`: as the log has
+  // them.
+  void on_sign_of(NodeId node, NodeSet members, Nanos at);
   // Only with a trusted log. `overdue`: it has waited long enough for a hole to be filled. `needed`: the
   // other disks may be too few.
-  void write_withheld(bool overdue, bool needed);
+  void write_withheld(bool overdue, bool needed, NodeSet members);
   // One that is for the disks, whoever asked for it.
   void on_page(Seat seat, Page page, Refiller& refiller);
 
@@ -54,6 +58,11 @@ class Scribe {
   Position held_from_ = 0;                // where this log began, or was carried while it was no member
   Position withheld_from_ = kNoPosition;  // this log's entries from there on are not on its disk
   Position admitted_at_ = 0;
+  // Of a leaver: a member has delivered the entries below the first, and is yet to show that of the second.
+  Position witnessed_ = 0;
+  Position given_ = 0;
+  Nanos given_at_{};
+  NodeSet witnesses_ = 0;
 };
 
 }  // namespace kestrel::protocol::core
