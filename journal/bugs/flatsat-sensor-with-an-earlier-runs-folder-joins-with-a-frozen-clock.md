@@ -6,8 +6,11 @@
 
 **Cause.** It started from the time saved in its folder, which nothing ties to a run.
 
-**Fix.** Only a computer with a used disk trusts that time. Any other node takes the group's. The tester's other point is left: `clock_error` ignores a clock that is held above the group's time.
+**Fix.** It saves the run's name too, and asks for the group's before it trusts that time. A computer with an empty disk trusts it only if it hears no group.
+My first fix gave no sensor its saved time. Its program then started at time 0, which `test_five_nodes_keep_one_order…` caught.
 
-**Cost.** A sensor has no vehicle time until it hears a group. A computer with an empty disk listens for up to four beats as it starts.
+**Left.** A sensor that is started before the new run's computers gets no answer, and its clock stands still like that of one which stayed on. Also `clock_error` ignores a clock that is held above the group's time.
+
+**Cost.** Up to two frames, and their answers, at a sensor's start. A node with a saved time and no used disk listens for up to four beats as it starts.
 
 **Test.** `test_a_sensor_with_an_earlier_runs_folder_takes_the_new_runs_time`.

@@ -47,6 +47,7 @@ struct NodeState {
   Nanos published_at{};  // by the steady clock
   NodeSet view = 0;      // empty unless it is a member
   protocol::Shortfall shortfall{};
+  std::uint64_t run = 0;  // whose time that is, if a node without a disk has heard its name
 };
 
 // Whether any node has run with that folder.

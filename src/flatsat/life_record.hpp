@@ -15,6 +15,7 @@ class LifeRecord {
   LifeRecord(NodeFolder folder, const vehicle::Vehicle& vehicle, NodeId node);
 
   [[nodiscard]] std::uint32_t life() const { return life_; }
+  [[nodiscard]] std::uint64_t run() const { return state_->run; }
   // Vehicle time less the steady clock, if an earlier life knew the time since this machine booted.
   [[nodiscard]] std::optional<Nanos> battery_offset() const;
   // The same across a boot, by a wall clock that may be wrong. It is no earlier than that life's time.
@@ -30,6 +31,7 @@ class LifeRecord {
   void note_alive(Nanos at);
   void note_empty_disk(Nanos at);
   void note_vehicle_time(Nanos at, Nanos time);
+  void note_run(std::uint64_t name) { state_->run = name; }
   void note_orderly_end();
   void note_refusal() { times_->refused = 1; }
   void note_failure(std::string_view cause, std::string_view error) const {

@@ -65,26 +65,41 @@ void require_segments(const Placement& placement, const vehicle::Vehicle& vehicl
   }
 }
 
-bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan) {
+std::optional<can::Frame> await_frame(socketcan::Socket& socket, const core::Plan& plan, auto is_wanted) {
   constexpr int kBeats = 4;
-  socketcan::Socket socket(interface);
   for (const Nanos until = socketcan::steady_now() + kBeats * plan.timing.beat;
        socketcan::steady_now() < until;) {
     pollfd file{socket.fd(), POLLIN, 0};
     ::poll(&file, 1, 1);
     const std::optional<can::Event> event = socket.read();
-    if (event && event->kind == can::EventKind::received &&
-        plan.use_of(event->frame).kind == core::Kind::beat)
-      return true;
+    if (event && event->kind == can::EventKind::received && is_wanted(event->frame)) return event->frame;
   }
-  return false;
+  return std::nullopt;
 }
 
-// A clock that starts ahead of the group's stands still. Only a used disk ties the saved time to this run,
+bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan) {
+  socketcan::Socket socket(interface);
+  const auto is_beat = [&](const can::Frame& frame) { return plan.use_of(frame).kind == core::Kind::beat; };
+  return await_frame(socket, plan, is_beat).has_value();
+}
+
+bool hears_another_run(const socketcan::Interface& interface, const core::Plan& plan, RunName own) {
+  socketcan::Socket socket(interface);
+  if (own == kNoRun || !socket.write(RunRoll::question(plan))) return false;
+  const auto answer = await_frame(socket, plan, [&](const can::Frame& frame) {
+    return RunRoll::is_call(plan, frame) && RunRoll::run_in(frame) != kNoRun;
+  });
+  return answer && !may_be_one_run(RunRoll::run_in(*answer), own);
+}
+
+// A clock that starts ahead of the group's stands still. So the saved time must be this run's,
 // and a guess serves only to found a group.
 std::optional<Nanos> battery_offset(const LifeRecord& record, const Disk& disk,
                                     const socketcan::Interface& interface, const core::Plan& plan) {
-  if (!disk.log) return record.battery_offset();
+  if (!disk.log) {
+    const bool stale = record.battery_offset() && hears_another_run(interface, plan, record.run());
+    return stale ? std::nullopt : record.battery_offset();
+  }
   if (record.battery_offset() && !disk::is_empty(*disk.medium)) return record.battery_offset();
   const std::optional<Nanos> guess =
       record.battery_offset() ? record.battery_offset() : record.guessed_offset();
@@ -103,7 +118,7 @@ void die_with_command(const os::FileLock& lock, const std::stop_token& stop) {
 
 template <class Stack>
 void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware::Boot& boot,
-         LinuxBoard& board, node::Application& application, LifeRecord& record, disk::DiskLog* disk) {
+         LinuxBoard& board, node::Application& application, LifeRecord& record, const Disk& disk) {
   struct Whole final : core::OnStockAdapter<Stack> {
     using core::OnStockAdapter<Stack>::OnStockAdapter;
   };
@@ -112,10 +127,12 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
     core::Arena arena(memory);
     RecordingRunner runner(boot, vehicle, application, arena, record);
     Whole stack(plan, boot.self,
-                {board.controllers(), runner, disk, nullptr, boot.entropy, boot.battery_offset}, arena);
+                {board.controllers(), runner, disk.log.get(), nullptr, boot.entropy, boot.battery_offset},
+                arena);
     record.status = [&] {
       protocol::Status status = stack.status();
       if (board.disk_has_untold_loss()) status.shortfall = at_least_one(status.shortfall);
+      if (status.member && disk.own.overheard() != kNoRun) record.note_run(disk.own.overheard());
       return status;
     };
     if (arena.fits()) return runner.run(board, stack, plan);
@@ -200,7 +217,7 @@ void run(const Placement& placement, node::Application& application) {
                             .self = self};
   try {
     (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
-                                                       disk.log.get());
+                                                       disk);
   } catch (const InputError&) {
     if (own.is_refused()) record.note_refusal();
     throw;

@@ -17,6 +17,7 @@ namespace {
 
 // A computer that starts alone runs its program after this, since that may have a safe mode to enter.
 constexpr Nanos kLongestAskingAround = std::chrono::milliseconds(300);
+constexpr Nanos kAskNameEvery = std::chrono::seconds(1);
 constexpr int kMostUnanswered = 5;
 // The others cannot be stopped and started on new disks in less.
 constexpr Nanos kLongSilence = std::chrono::milliseconds(200);
@@ -111,7 +112,14 @@ bool OwnDisk::passes(const can::Event& event, socketcan::Socket& socket) {
   using enum can::EventKind;
   const Nanos now = socketcan::steady_now();  // a frame that waited out a pause must count too
   const bool is_call = hear(event, now);
-  if (!roll_) return !is_call;
+  if (!roll_) {
+    if (overheard_ != kNoRun || event.kind != received) return !is_call;
+    if (RunRoll::is_call(plan_, event.frame)) overheard_ = RunRoll::run_in(event.frame);
+    if (now > asked_at_ + kAskNameEvery && plan_.use_of(event.frame).kind == protocol::core::Kind::beat &&
+        socket.write(RunRoll::question(plan_)))
+      asked_at_ = now;
+    return !is_call;
+  }
   if (event.kind == received) {
     if (now - std::exchange(heard_at_, now) > kLongSilence) roll_->ask_again();
     if (is_call) serve(socket);

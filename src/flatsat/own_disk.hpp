@@ -11,7 +11,8 @@ namespace kestrel::flatsat {
 // and if the group is of a release that cannot say.
 class OwnDisk {
  public:
-  // A node that is no computer has none, and only keeps the roll's frames from its stack.
+  // A node that is no computer has none. It only learns the run's name, and keeps the roll's frames from its
+  // stack.
   OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::filesystem::path& root);
   OwnDisk(const OwnDisk&) = delete;
   OwnDisk& operator=(const OwnDisk&) = delete;
@@ -19,6 +20,7 @@ class OwnDisk {
   // Null unless it is a computer's.
   [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
   [[nodiscard]] bool is_refused() const { return refused_; }
+  [[nodiscard]] RunName overheard() const { return overheard_; }
   // Whether files have come or gone since the last call.
   bool has_changed();
   // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.
@@ -41,6 +43,8 @@ class OwnDisk {
   std::optional<RunRoll> roll_;
   std::filesystem::file_time_type changed_at_;
   Nanos heard_at_ = kNever;  // any other node
+  RunName overheard_ = kNoRun;
+  Nanos asked_at_ = kLongAgo;  // for that
   Nanos marked_at_ = kLongAgo;
   Nanos undisputed_at_ = kNever;
   int unanswered_ = 0;       // calls in a row after which a group went on beating

@@ -45,6 +45,18 @@ bool RunRoll::is_call(const protocol::core::Plan& plan, const can::Frame& frame)
          !plan.is_veiled(frame) && kCall.fits(frame, 0);
 }
 
+// It is the same for all, so that several can send it at once.
+can::Frame RunRoll::question(const protocol::core::Plan& plan) {
+  constexpr unsigned kNoSeat = 15;
+  return kCall.frame(plan.id(protocol::core::Kind::plea, 0) << can::kExtensionBits | kCallExtension,
+                     {kNoRun, plan.fingerprint, kNoSeat, 0, 1});
+}
+
+RunName RunRoll::run_in(const can::Frame& call) {
+  const Call said = kCall.value(call);
+  return said.settled != 0 ? RunName{said.run} : kNoRun;
+}
+
 void RunRoll::hear(const can::Frame& call, Nanos now) {
   const Call said = kCall.value(call);
   owes_answer_ |= said.asks != 0;

@@ -29,6 +29,9 @@ class RunRoll {
           Nanos now);
 
   static bool is_call(const protocol::core::Plan& plan, const can::Frame& frame);
+  // For a node that is no computer: how it asks, and the run that an answer names, or kNoRun.
+  static can::Frame question(const protocol::core::Plan& plan);
+  static RunName run_in(const can::Frame& call);
   void hear(const can::Frame& call, Nanos now);
   // Gives the frame to send, until on_written. It is to be called often, and after each hear().
   [[nodiscard]] std::optional<can::Frame> poll(Nanos now);

@@ -195,11 +195,19 @@ def test_a_sender_that_is_killed_on_a_full_disk_is_not_blamed(bench, kestrel):
     )
 
 
-@pytest.mark.known_failure("nothing ties a sensor's saved time to a run")
-def test_a_sensor_with_an_earlier_runs_folder_takes_the_new_runs_time(bench):
+def submits_in_a_new_run(bench, starts):
     stream = '[[stream]]\nname = "x"\nsender = "gw"\nclass = "control"\nbytes = 8\nperiod_ms = 20\n'
-    script = """start $all; sleep 1; stop KILL $all; sleep 100
-        dir=new; start $computers; dir=run; start gw; sleep 1.5; stop KILL $all"""
-    history = (bench(script, VEHICLE + stream) / "run/nodes/gw/life-2.jsonl").read_text()
+    script = f"""start $all; sleep 1; stop KILL $all; sleep 100
+        {starts}; sleep 1.5; stop KILL $all"""
+    return (bench(script, VEHICLE + stream) / "run/nodes/gw/life-2.jsonl").read_text().count('"submit"')
+
+
+def test_a_sensor_with_an_earlier_runs_folder_takes_the_new_runs_time(bench):
+    assert submits_in_a_new_run(bench, "dir=new; start $computers; sleep 1; dir=run; start gw") > 30
+
+
+@pytest.mark.known_failure("nobody can tell it the run's name as it starts, and its clock never steps back")
+def test_so_does_one_that_starts_before_the_new_runs_computers(bench):
+    submits = submits_in_a_new_run(bench, "start gw; sleep 0.5; dir=new; start $computers")
     with known_breach():
-        assert history.count('"submit"') > 30
+        assert submits > 30
