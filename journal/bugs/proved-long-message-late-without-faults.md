@@ -15,3 +15,4 @@
 **Wrong guess.** The find blamed the version of the void frame. That was raised in time; the lost beat was sleep.
 
 **Left.** With no clean mailbox, parts can still swap. That costs one void frame and one slower frame, which the analysis does not count.
+`test_parts_that_find_no_clean_mailbox_beat_no_bound` looks for a run that this takes past its bound, on senders whose mailboxes are all in use, and finds none. That is a search, and no proof.

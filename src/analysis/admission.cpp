@@ -2,24 +2,30 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace kestrel::analysis {
 
-std::optional<std::string> overload_text(double demand, double strain) {
-  if (!overloads(demand) && overloads(strain)) {
+std::optional<std::string> overload_text(double demand, double strain, double protocol) {
+  if (!overloads(demand) && !overloads(strain)) return std::nullopt;
+  const auto all = std::lround(100 * (overloads(demand) ? demand : strain));
+  const auto added = std::lround(100 * protocol);
+  const std::string sum =
+      added == 0
+          ? ""
+          : fmt::format(" ({}% for messages with their checks, and {}% for the rest)", all - added, added);
+  if (!overloads(demand)) {
     return fmt::format(
         "this vehicle releases too much at once: until their deadline, those messages and the protocol ask "
-        "for "
-        "{:.0f}% of one bus, so it may miss deadlines even without faults. Spread their offsets, or raise "
-        "the "
-        "deadline",
-        100 * strain);
+        "for {}% of one bus{}, so it may miss deadlines even without faults. Spread their offsets, or raise "
+        "the deadline",
+        all, sum);
   }
-  if (!overloads(demand)) return std::nullopt;
   return fmt::format(
-      "this vehicle is too much for one bus: its messages, rounds and life-signs ask for {:.0f}% of it, so "
+      "this vehicle is too much for one bus: its messages, rounds and life-signs ask for {}% of it{}, so "
       "it may miss deadlines even without faults. Lower its load, release urgent streams together or, "
       "below 1 Mbit/s, raise removal_ms",
-      100 * demand);
+      all, sum);
 }
 
 }  // namespace kestrel::analysis

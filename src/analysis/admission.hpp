@@ -8,6 +8,7 @@ namespace kestrel::analysis {
 
 constexpr bool overloads(double demand) { return demand >= 1; }
 // One sentence, if it does so in the long run, or in a burst: see deploy::Load::strain.
-std::optional<std::string> overload_text(double demand, double strain = 0);
+// `protocol`: the share of the bus that rounds and life-signs take, if that is known.
+std::optional<std::string> overload_text(double demand, double strain = 0, double protocol = 0);
 
 }  // namespace kestrel::analysis

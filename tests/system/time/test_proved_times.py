@@ -315,3 +315,28 @@ def test_a_restarted_computers_mend_beats_no_bound(kestrel, simulate, history_of
     submits, deliveries = ([line["t"] for line in lines if line["ev"] == ev] for ev in ("submit", "deliver"))
     slowest = max(delivered - submitted for submitted, delivered in zip(submits, deliveries))
     assert slowest <= next(one["worst_us"] for one in streams if one["name"] == name)
+
+
+@pytest.mark.parametrize("retired, size", [(3, 8), (120, 8), (120, 256), (900, 1)])
+def test_retired_streams_cost_a_resumed_vehicle_no_bound_of_its_file(analyze, fly, tmp_path, retired, size):
+    text = PROOF + "[classes]\ncontrol = 20\nslow = 500\nidle = 5000\n" + nodes("imu", "io")
+    text += "".join(stream(f"c{n}", "imu", "control", 200, 2, offset_ms=50) for n in range(100))
+    text += "".join(stream(f"s{n}", "fc-c", "slow", 400, 64, offset_ms=50) for n in range(20))
+    old = "".join(stream(f"old{n}", "io", "idle", 5000, size) for n in range(retired))
+    analyze(text + old, status=None)
+    fly("--duration", 0.001)
+    proof = analyze(text, "--omissions", 0, "--crashes", 0, "--faults", "crashes")
+    summary = fly("--duration", 2, "--resume")
+    for name in "control", "slow":
+        assert 0 < summary["max_latency_us"][name] <= worst_of(proof, name)
+
+
+@pytest.mark.parametrize("sender", ["fc-a", "fc-c", "io"])
+@pytest.mark.parametrize("size", [24, 64, 256])
+def test_parts_that_find_no_clean_mailbox_beat_no_bound(analyze, fly, sender, size):
+    text = PROOF + "[classes]\nattitude = 2\ncontrol = 14\nslow = 200\n" + nodes("io", "camera")
+    text += stream("long", sender, "control", 15.007, size) + stream("tick", sender, "attitude", 2.111)
+    text += stream("own", sender, "slow", 19.3, 64) + stream("other", "camera", "slow", 31.7, 256)
+    proof = analyze(text, "--omissions", 0, "--crashes", 0, "--faults", "crashes")
+    for name, took in fly("--duration", 10)["max_latency_us"].items():
+        assert 0 < took <= worst_of(proof, name)

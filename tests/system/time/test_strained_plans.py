@@ -116,3 +116,15 @@ def test_rare_streams_get_short_identifiers_if_the_bus_needs_that(kestrel, tmp_p
         "run", vehicle, "--duration", 1, "--in-process", "--trace", "--out", tmp_path / "run"
     ).stdout
     assert len(re.findall(r" a \w{8}##\w* +data", trace)) == len(bulk + rare)  # each stream's first
+
+
+@pytest.mark.parametrize("command", ["analyze", "run"])
+def test_a_vehicle_that_cannot_fit_is_told_the_arithmetic(kestrel, tmp_path, command):
+    streams = [{"class": "bulk", "bytes": 240, "period_ms": 2.35}]  # 20 frames, for 15 plain ones
+    vehicle = vehicle_of(tmp_path, 5, 5, {"bulk": 200}, streams, data_bitrate=2_000_000)
+    options = ["--duration", 0.01, "--in-process", "--out", tmp_path / "run"] if command == "run" else []
+    result = kestrel(command, vehicle, *options, status=None)
+    shares = re.search(r"for (\d+)% of it \((\d+)% for messages .*? (\d+)%", result.stdout + result.stderr)
+    whole, messages, rest = map(int, shares.groups())
+    plain = float(re.search(r"Application load ([\d.]+)", kestrel("analyze", vehicle, status=1).stdout)[1])
+    assert messages == pytest.approx(plain * 20 / 15, abs=1) and whole == messages + rest > 100
