@@ -11,6 +11,7 @@ DEFAULT |= dict(FD=0, SLOTS=0, SLOT=-1, FIRST_ID=0, LAST_ID=0)
 BUILDS = {
     "a computer": {},
     "a slow node on a slow bus": dict(COMPUTERS=3, SEAT=-1, BLAMES=2, WINDOW=1250, REMOVAL=2500, OVERLOADS=2),
+    "a very slow computer": dict(WINDOW=2500, REMOVAL=5000, OVERLOADS=12),
     "no monitor": dict(COMPUTERS=4, SEAT=0, BLAMES=5, WINDOW=2500, REMOVAL=5000, MONITOR=0),
     "musters": dict(SLOTS=18, SLOT=5, FIRST_ID=300, LAST_ID=1100),
     "CAN FD": dict(FD=1, WINDOW=2500, REMOVAL=5000, SLOTS=48, SLOT=9, FIRST_ID=0, LAST_ID=300),
