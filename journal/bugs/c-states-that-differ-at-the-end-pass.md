@@ -10,6 +10,6 @@
 
 **What was not done.** A comment in the header was tried first, and is no fix. Failing every late call would have broken programs that poll their last events, as the manual tells them to.
 
-**Cost.** A program that gives late states makes one connection for each 40. One that was started by hand may find the bus gone, and then only says so.
+**Cost.** A program that gives late states makes one connection for each 40. One that was started by hand may find the bus gone, and [then fails](late-states-that-cannot-be-sent-pass.md).
 
 **Test.** `test_a_c_programs_last_states_are_compared`, on each transport.

@@ -118,6 +118,7 @@ int kestrel_finish() {
     required(thread.program, "this thread has started no node or plant")->finish();
     return state_of(*thread.program);
   });
+  kestrel::link::send_late_states();
   return state == KESTREL_ENDED && kestrel::node::stray_failure() == nullptr ? 0 : kestrel::api::kExitFailed;
 }
 

@@ -15,7 +15,7 @@ namespace kestrel {
 namespace {
 
 void report_late_checks(int status, void* /*unused*/) {
-  api::report_failure_of(link::send_late_states);
+  link::send_late_states();
   const std::string* what = node::stray_failure();
   if (what == nullptr) return;
   std::fflush(nullptr);

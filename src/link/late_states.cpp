@@ -1,10 +1,12 @@
 #include "link/late_states.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "link/acceptor.hpp"
 #include "link/node_process.hpp"
+#include "node/stray_failure.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -22,12 +24,13 @@ void note_late_state(std::string_view name, node::Position position, std::span<c
                              node::digest_of_state(state));
 }
 
-void send_late_states() {
+void send_late_states() try {
   // In JSON, a byte of a name can take six.
   constexpr std::size_t kMostInAHello = kLongestHello / (8 * sizeof node::Claim::text);
   const Attachment attachment = Attachment::from_environment();
   if (attachment.bus.empty()) return;  // a flatsat compares no states
-  for (std::span rest = late_states(); !rest.empty();) {
+  const std::vector<LateState> states = std::exchange(late_states(), {});
+  for (std::span rest = states; !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), kMostInAHello));
     rest = rest.subspan(some.size());
     greet_bus(attachment.bus, {.role = Role::states,
@@ -35,6 +38,8 @@ void send_late_states() {
                                .names = {Attachment::node_in_environment()},
                                .states = {some.begin(), some.end()}});
   }
+} catch (const std::exception& error) {
+  node::note_stray_failure(std::string("its last states were not compared: ") + error.what());
 }
 
 }  // namespace kestrel::link

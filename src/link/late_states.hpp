@@ -11,7 +11,7 @@
 namespace kestrel::link {
 
 void note_late_state(std::string_view name, node::Position position, std::span<const std::byte> state);
-// As the program exits. Throws LinkError if the bus cannot be reached.
+// As the program finishes or exits. It has failed if the bus cannot be reached.
 void send_late_states();
 
 }  // namespace kestrel::link

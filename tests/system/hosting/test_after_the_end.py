@@ -18,6 +18,7 @@ stream = [{name = "flow", sender = "fc", class = "control", bytes = 8, period_ms
 """
 PLANT = 'plant = {program = ["./node", "plant"], step_ms = 1, inputs = ["valve"], outputs = ["level"]}\n'
 IN_C = """
+#define _POSIX_C_SOURCE 200809L
 #include <kestrel.h>
 #include <stdlib.h>
 int main(void) {
@@ -29,7 +30,9 @@ int main(void) {
     const int total = position == 999 && getenv("BUG") != NULL ? self : 0;
     kestrel_check_state("total", position, &total, sizeof total);
   }
-  return kestrel_finish();
+  if (getenv("ABRUPT") != NULL) _Exit(kestrel_finish());
+  if (getenv("NO_BUS") != NULL) setenv("KESTREL_BUS", ".", 1);
+  return 0;
 }
 """
 IN_CPP = """
@@ -76,6 +79,13 @@ def test_a_c_programs_last_states_are_compared(binary, fly, tmp_path, transport)
     assert fly(VEHICLE, "--transport", transport, status=0) == []
     (error,) = fly(VEHICLE, "--transport", transport, status=1, BUG="state")
     assert '"total" at position 999 is not the same' in error
+
+
+@pytest.mark.parametrize("way, words", [("ABRUPT", "is not the same"), ("NO_BUS", "were not compared")])
+def test_last_states_are_never_dropped_in_silence(binary, fly, tmp_path, way, words):
+    (tmp_path / "node.c").write_text(IN_C)
+    compile_c(binary, tmp_path / "node.c", tmp_path / "node")
+    assert words in fly(VEHICLE, status=1, BUG="state", **{way: "1"})[0]
 
 
 def test_a_cpp_program_may_use_its_host_in_its_destructor(binary, fly, tmp_path):
