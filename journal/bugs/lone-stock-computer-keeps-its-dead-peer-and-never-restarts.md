@@ -8,6 +8,6 @@
 
 **Fix.** Each further failure stands for the frame that would be next. When the old frame goes at last, its echo stays out of the log.
 
-**Still open.** An adapter that reports no missing acknowledgements gives the computer nothing to go on.
+**Still open.** An adapter that reports no missing acknowledgements gives the computer nothing to go on. `Line::on_error` alone sets `alone_`, so a cure needs a timeout on the frame in the adapter.
 
-**Test.** `test_a_lone_stock_computer_removes_its_last_peer_and_takes_it_back`.
+**Test.** `test_a_lone_stock_computer_removes_its_last_peer_and_takes_it_back`. `MuteAdapter.ALoneComputerStillStandsStillOnceItsLastPeerHasDied` shows what is open.

@@ -1,0 +1,41 @@
+"""Open bugs by which stock adapters lose a healthy member."""
+
+import pytest
+from breaches import failures_in
+from known import HELD_UP, known_breach
+from sketches import crash, fault, stream, write_scenario, write_vehicle
+
+EXCLUDED = "membership/correct-excluded"
+SENSORS = ["imu", "gyro", "valve"]
+
+
+def stock_vehicle(folder, computers, reaction_us, spread_us, period_ms):
+    streams = [stream(f"{sensor}.state", sensor, period_ms, "slow") for sensor in SENSORS]
+    head = f"hardware = {{adapter = 'stock', reaction_us = {reaction_us}, reaction_spread_us = {spread_us}}}"
+    return write_vehicle(folder, computers, SENSORS, *streams, head=head)
+
+
+def instants(first_ms, count):
+    """Each with a seed of its own."""
+    return [(seed, first_ms + 1.37 * seed) for seed in range(count)]
+
+
+@pytest.mark.known_failure("a leaver vouches two turns late, although it is needed", EXCLUDED, *HELD_UP)
+def test_a_leaver_that_the_majority_needs_costs_no_other_computer_its_membership(simulate, tmp_path):
+    vehicle = stock_vehicle(tmp_path, "abcde", 2000, 1800, 7)
+    for seed, at_ms in instants(27, 50):
+        cut, leave = fault("link_down", at_ms, node="d", for_ms=7), fault("leave", at_ms + 10, node="a")
+        scenario = write_scenario(tmp_path, 0.2, crash("c", at_ms), cut, leave, seed=seed)
+        assert simulate(vehicle, scenario, judged=False)["exclusions"] > 0
+        with known_breach():
+            assert EXCLUDED not in failures_in(tmp_path / "run")
+
+
+@pytest.mark.known_failure("its last sender is error-passive, and misses the next frame", EXCLUDED, *HELD_UP)
+def test_one_burst_of_50_frames_costs_no_slow_adapter_its_membership(simulate, tmp_path):
+    vehicle = stock_vehicle(tmp_path, "abc", 4000, 2000, 30)
+    for seed, at_ms in instants(60, 100):
+        scenario = write_scenario(tmp_path, 0.35, fault("burst", at_ms, frames=50), seed=seed)
+        assert simulate(vehicle, scenario, judged=False)["omissions"] >= 45
+        with known_breach():
+            assert EXCLUDED not in failures_in(tmp_path / "run")
