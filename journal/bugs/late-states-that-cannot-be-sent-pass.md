@@ -6,7 +6,7 @@
 
 **Cause.** [The first fix](c-states-that-differ-at-the-end-pass.md) sent them only from an exit handler, and only printed an error if the bus was gone.
 
-**Fix.** `kestrel_finish` sends them too, and states that cannot be sent fail the program.
+**Fix.** `kestrel_finish` sends them too, and states that cannot be sent fail the program. A C++ program that has failed in mid-run keeps no late states, since it waited until the run ended to send them.
 
 **Cost.** A sound program that is started by hand, and gives states after the end, now exits with 2.
 

@@ -32,7 +32,7 @@ int exit_status_of(auto& program, auto serve) {
   static auto* const kHosts = new std::list<Lasting>;
   Lasting& lasting = kHosts->emplace_back(program);
   const bool failed = api::report_failure_of([&] { serve(lasting); }).has_value();
-  lasting.end();
+  lasting.end(failed);
   return failed ? api::kExitFailed : 0;
 }
 

@@ -20,6 +20,7 @@ struct EndedHost final : node::Host {
   NodeId last_self = 0;
   std::uint32_t last_life = 0;
   Nanos last_time{};
+  bool failed = false;  // then the run goes on, and nobody would take its states
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return last_vehicle; }
   [[nodiscard]] NodeId self() const override { return last_self; }
@@ -36,7 +37,7 @@ struct EndedHost final : node::Host {
   }
   void check_state(std::string_view name, node::Position position,
                    std::span<const std::byte> state) override {
-    link::note_late_state(name, position, state);
+    if (!failed) link::note_late_state(name, position, state);
   }
 };
 
@@ -44,7 +45,10 @@ class LastingNode final : public node::Interposer {
  public:
   explicit LastingNode(node::Application& program) : Interposer(program), program_(program) {}
 
-  void end() { stand_for(ended_); }
+  void end(bool failed) {
+    ended_.failed = failed;
+    stand_for(ended_);
+  }
 
  private:
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return ended_.vehicle(); }
@@ -72,7 +76,7 @@ class LastingPlant final : public node::Plant, node::PlantHost {
  public:
   explicit LastingPlant(node::Plant& program) : program_(program) {}
 
-  void end() { host_ = nullptr; }
+  void end(bool /*failed*/) { host_ = nullptr; }
 
  private:
   void on_start(node::PlantHost& host) override {

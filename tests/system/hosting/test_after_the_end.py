@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from c_programs import compile_c, flags_for
 from runs import summary_of
+from spread import Spread
 
 VEHICLE = """
 bound = {crashes = 0}
@@ -44,6 +45,7 @@ struct Counter : Application {
   Host* host;
   const kestrel::vehicle::Vehicle* vehicle;
   void on_start(Host& given) override { host = &given; vehicle = &given.vehicle(); }
+  void on_deliver(Position, const Entry&) override { if (kBug == "throw") throw std::runtime_error("oops"); }
   ~Counter() override {
     const std::string& name = vehicle->nodes.at(host->self()).name;
     host->check(host->now() > std::chrono::milliseconds(200) && host->stream("flow") == 0, "it forgot");
@@ -88,12 +90,27 @@ def test_last_states_are_never_dropped_in_silence(binary, fly, tmp_path, way, wo
     assert words in fly(VEHICLE, status=1, BUG="state", **{way: "1"})[0]
 
 
-def test_a_cpp_program_may_use_its_host_in_its_destructor(binary, fly, tmp_path):
+@pytest.fixture
+def cpp_program(binary, tmp_path):
     (tmp_path / "node.cpp").write_text(IN_CPP)
     subprocess.run(
         ["c++", "-std=c++20", tmp_path / "node.cpp", "-o", tmp_path / "node", *flags_for(binary)], check=True
     )
+    return tmp_path / "node"
+
+
+def test_a_cpp_program_may_use_its_host_in_its_destructor(cpp_program, fly):
     assert fly(VEHICLE + PLANT, status=0, BUG="") == []
     for bug, words in ("assertion", "too few"), ("state", "is not the same"), ("plant", "it leaks"):
         (error,) = fly(VEHICLE + PLANT, status=1, BUG=bug)
         assert words in error
+
+
+def test_a_cpp_program_that_fails_does_not_wait_for_the_end(binary, cpp_program, environment, tmp_path):
+    (tmp_path / "vehicle.toml").write_text(VEHICLE)
+    with Spread(binary, tmp_path, environment | {"BUG": ""}) as spread:
+        run, _ = spread.bus(tmp_path / "vehicle.toml", "--wait", 3600)
+        spread.start("node", run.folder, "fc", "two")
+        by_hand = {"BUG": "throw", "KESTREL_BUS": str(run.folder), "KESTREL_NODE": "one"}
+        result = subprocess.run(cpp_program, env=environment | by_hand, capture_output=True, timeout=60)
+    assert result.returncode == 2 and b"oops" in result.stderr
