@@ -23,14 +23,22 @@ class CommandWatch {
     }
     if (may_be_deaf_ || missed_at_ >= submitted_after) return;
     if (unheard_.all().empty()) free_since_ = now;
+    if (unheard_.all().empty() || now > occupied_until_ + quiet_) {
+      overdue_before_ = command.position;
+      occupied_until_ = now;
+    }
     unheard_.add(command);
   }
 
-  // Commands are written in order, so those before it will not be.
+  // Commands are written in order, so those before it will not be. Of several with these bytes, one that is
+  // overdue may have been written unheard.
   void hear_command(const can::Frame& frame, Nanos arrived) {
-    on_busy(arrived);
     may_be_deaf_ = false;
-    const auto found = std::ranges::find(unheard_.all(), frame, &DeviceCommand::frame);
+    auto found = std::ranges::find_if(unheard_.all(), [&](const DeviceCommand& one) {
+      return one.frame == frame && one.position >= overdue_before_;
+    });
+    if (found == unheard_.all().end())
+      found = std::ranges::find(unheard_.all(), frame, &DeviceCommand::frame);
     if (found != unheard_.all().end()) return unheard_.remove(0, found - unheard_.all().begin() + 1);
     Heard& oldest = *std::ranges::min_element(ahead_, {}, &Heard::at);
     missed_at_ = std::max(missed_at_, oldest.at);
@@ -45,7 +53,15 @@ class CommandWatch {
     free_since_ = std::max(free_since_, until);
   }
   // Or only for so long before then. Frames that leave gaps between them do not keep it from writing.
-  void on_busy(Nanos until, Nanos length) { on_busy(std::min(until, free_since_ + length)); }
+  void on_busy(Nanos until, Nanos length) {
+    on_busy(std::min(until, free_since_ + length));
+    occupied_until_ = std::clamp(until, occupied_until_, occupied_until_ + length);
+  }
+  // The other gateway has written a command of any kind.
+  void on_written(Nanos at) {
+    on_busy(at, quiet_ / 2);
+    on_busy(at);
+  }
   // It has missed frames or deliveries.
   void forget(Nanos now) {
     unheard_.clear();
@@ -80,6 +96,8 @@ class CommandWatch {
   CommandList unheard_;
   std::array<Heard, 8> ahead_{};  // of their deliveries
   Nanos free_since_ = kLongAgo;
+  Nanos occupied_until_ = kLongAgo;  // the other gateway, if it had not been idle since:
+  Position overdue_before_ = 0;
   Nanos missed_at_ = kLongAgo;
   bool may_be_deaf_ = false;
 };

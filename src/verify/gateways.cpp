@@ -154,7 +154,10 @@ void Gateways::on_segment(const record::SegmentLine& line) {
     if (post.segment != line.segment) continue;
     note_idle(post, start);
     if (contains(line.senders, post.station)) check_attempt(post, line, start);
-    if (!contains(line.receivers, post.station)) continue;
+    const bool heard = contains(line.receivers, post.station);
+    if (heard || (line.kind == Kind::frame && (line.senders & ~only(post.station)) != 0))
+      follow_other(post, line.frame, heard);
+    if (!heard) continue;
     reading != segment.mappings.end() ? hear(post, *reading, line) : hear_command(post, line);
   }
 

@@ -68,8 +68,9 @@ class Gateways {
     StreamId stream = 0;
     record::Position position = 0;
     bool inherited = false;
+    bool missed = false;  // the other gateway has written it, and this one did not hear that
 
-    KESTREL_SAVED(frame, given, off_at, optional, stream, position, inherited);
+    KESTREL_SAVED(frame, given, off_at, optional, stream, position, inherited, missed);
   };
   // The newest command of one identifier that a segment has carried.
   struct Written {
@@ -140,6 +141,7 @@ class Gateways {
   // In gateways_commands.cpp.
   void take_command(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry, Nanos at);
   void expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at);
+  static void follow_other(Post& post, const can::Frame& frame, bool heard);
   static void inherit(Post& post);
   // All its set points, or only those that have been overwritten.
   void expect_repeats(Post& post, Nanos at, bool all);

@@ -34,6 +34,15 @@ void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const r
                           lane_of(post, mapping).position, true});
 }
 
+// Once it has heard a later command, it can know that those which it missed are done with.
+void Gateways::follow_other(Post& post, const can::Frame& frame, bool heard) {
+  const auto written = std::ranges::find_if(
+      post.unheard, [&](const Command& one) { return !one.missed && one.frame == frame; });
+  if (written == post.unheard.end()) return;
+  written->missed = true;
+  if (heard) std::erase_if(post.unheard, [](const Command& one) { return one.missed; });
+}
+
 // They are not owed. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
 void Gateways::inherit(Post& post) {
   for (const Command& command : std::exchange(post.unheard, {})) {
@@ -71,9 +80,6 @@ void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos
 }
 
 void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
-  if (const auto heard = std::ranges::find(post.unheard, line.frame, &Command::frame);
-      heard != post.unheard.end())
-    post.unheard.erase(heard);
   const auto inherited = std::ranges::find_if(post.commands, [&](const Command& one) {
     return one.inherited && one.frame == line.frame && one.off_at > line.at;
   });

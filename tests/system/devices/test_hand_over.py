@@ -336,6 +336,28 @@ def test_commands_with_the_same_bytes_are_counted_at_a_takeover(fly):
         assert len(frames(history, "201", "wheel")) == 150
 
 
+STEPS = TORQUE.replace("bytes = 8", "bytes = 0")
+
+
+@pytest.mark.parametrize("pace", ["period_ms = 5", "period_ms = 8, burst = 4", "period_ms = 1.5"])
+def test_steps_that_the_standby_missed_long_before_are_not_taken_twice(fly, pace):
+    for at in range(300, 308, 2):
+        deaf = fault("link_down", "gw-b", at - 200, segment="wheels", for_ms=12)
+        history = fly(STEPS + pace, deaf, fault("crash", "gw-a", at), duration_s=0.4, nodes=SLOW)
+        assert any(
+            line["sent_by"] == ["gw-a"] and line["heard_by"] == ["wheel"] for line in frames(history, "201")
+        )
+        assert len(frames(history, "201", "wheel")) == len(delivered(history, "torque"))
+
+
+def test_the_checker_sees_such_a_step_taken_twice(fly, checks_failed_by):
+    deaf = fault("link_down", "gw-b", 100, segment="wheels", for_ms=15)
+    history = fly(STEPS + "period_ms = 10", deaf, fault("crash", "gw-a", 300), duration_s=0.4)
+    last = frames(history, "201")[-8]
+    history.append(last | {"t": last["t"] + 500})
+    assert checks_failed_by(history) == {"command-repeated"}
+
+
 def test_a_standby_that_has_lost_its_segment_does_not_write_old_commands_again(fly):
     for back in range(96, 140, 4):
         deaf = fault("link_down", "gw-b", 50, segment="wheels", for_ms=back - 50)
@@ -400,3 +422,19 @@ def test_another_table_of_a_segment_is_another_plan(kestrel, tmp_path, old, new)
         (tmp_path / "vehicle.toml").write_text(vehicle)
         plans.add(re.search(r"fingerprint = \w+", kestrel("plan", tmp_path / "vehicle.toml").stdout)[0])
     assert len(plans) == 2
+
+
+@pytest.mark.parametrize("more", [2, 5])
+def test_a_gateway_of_many_segments_leaves_as_quickly(fly, more):
+    segments = "".join(f', {{name = "s{n}", gateways = ["gw-a", "gw-b"]}}' for n in range(more))
+    devices = "".join(f'{{name = "d{n}", segment = "s{n}"}}, ' for n in range(more))
+    streams = "".join(
+        "}, {" + STARS.replace("stars", f"r{n}").replace("tracker", f"d{n}") for n in range(more)
+    )
+    nodes = NODES.replace("]\nnode = [", f"{segments}]\nnode = [{devices}")
+    for at in range(100, 130, 6):
+        history = fly(
+            f"{SPEED}period_ms = 5{streams}", fault("leave", "gw-a", at), duration_s=0.5, nodes=nodes
+        )
+        (left,) = [line["t"] / 1000 for line in history if line.get("kind") == "left"]
+        assert left < at + 60
