@@ -12,4 +12,4 @@ A computer that started with an empty disk records `refilled`, which ends the ch
 
 **Cost.** `status` takes up to 20 ms longer, or 200 if a node is stopped. One `stat` in 20 ms.
 
-**Test.** `tests/system/flatsat/test_status.py`.
+**Test.** `tests/system/flatsat/test_flatsat_status.py`.

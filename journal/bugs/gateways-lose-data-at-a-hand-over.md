@@ -18,7 +18,7 @@ The second waited for an unbroken silence, which a device that sends every 2 ms 
 So the command is lost in one or doubled in the other. The standby cannot tell either from a plain crash, so it writes it. After `removal_ms` of such silence it takes itself for deaf, and forgets.
 
 **Cost.** About 2.3 kB of RAM for each segment of a gateway. At a takeover that inherits, commands wait for two frames and four reaction times.
-The checker allows inherited commands and does not demand them, since a history does not say whether 0.6.0 made it.
+The checker demands inherited commands only at a crash with no other fault near it.
 
 **Test.** `test_each_command_is_written_once_and_in_order_at_a_takeover` and its neighbours. `test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once` is expected to fail.
 

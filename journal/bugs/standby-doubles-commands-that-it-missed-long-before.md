@@ -8,6 +8,6 @@
 
 **Fix.** A frame strikes off the first such command that was not overdue, and all before it. The checker goes by what the segment carried.
 
-**Cost.** After a stall of the active gateway the standby may strike off too many commands with the same bytes. So many can be lost at a later takeover, as all were before.
+**Cost.** After a stall of the active gateway the standby may strike off too many commands with the same bytes. It then doubts those of one deadline.
 
 **Test.** `test_steps_that_the_standby_missed_long_before_are_not_taken_twice`.

@@ -28,6 +28,7 @@ struct DeviceCommand {
   can::Frame frame{};
   Nanos expires{};
   Position position = 0;
+  bool inherited = false;
 };
 
 class CommandList {
@@ -58,11 +59,21 @@ class CommandQueue {
   [[nodiscard]] Nanos abort_time() const { return abort_time_; }
   void push(const DeviceCommand& command) { waiting_.add(command); }
   // Ahead of any later ones that are not yet in the controller.
-  void put_in_order(const DeviceCommand& command) {
+  void inherit(DeviceCommand command) {
+    command.inherited = true;
     waiting_.add(command);
     const auto free = waiting_.all().subspan(loaded_ ? 1 : 0);
     for (auto one = free.end() - 1; one != free.begin() && one[-1].position > one->position; --one)
       std::swap(one[-1], *one);
+  }
+  // The other gateway has written that after all. False if it was not inherited.
+  bool disinherit(const can::Frame& frame) {
+    for (DeviceCommand& one : waiting_.all()) {
+      if (!one.inherited || one.frame != frame || one.expires == kLongAgo) continue;
+      one.expires = kLongAgo;
+      return true;
+    }
+    return false;
   }
   void drop_if(auto matches) {
     for (DeviceCommand& one : waiting_.all()) {
@@ -77,10 +88,13 @@ class CommandQueue {
       return one.frame.arbitration_key() == frame.arbitration_key();
     });
   }
-  void on_sent(const can::Frame& frame) {
+  void on_sent(const can::Frame& frame, Nanos now) {
     if (!loaded_ || frame != first().frame) return;
     loaded_ = false;
+    const bool was_own = !first().inherited;
     waiting_.remove(0);
+    // The segment may have been dead until now, with the next one in the other gateway's controller.
+    if (was_own && !waiting_.all().empty() && first().inherited) free_at_ = now + 2 * abort_time_;
   }
 
   // Call after any of those, and again at the time that it returns.

@@ -15,13 +15,7 @@ class CommandWatch {
   // The other gateway may have delivered and written it already, but only after `submitted_after`.
   void on_delivery(const DeviceCommand& command, Nanos submitted_after, Nanos now) {
     pass_time(now);
-    const auto ahead = std::ranges::find_if(
-        ahead_, [&](const Heard& one) { return one.frame == command.frame && one.at >= submitted_after; });
-    if (ahead != ahead_.end()) {
-      ahead->at = kLongAgo;
-      return unheard_.clear();
-    }
-    if (may_be_deaf_ || missed_at_ >= submitted_after) return;
+    if (may_be_deaf_ || missed_at_ >= submitted_after) doubted_before_ = command.position + 1;
     if (unheard_.all().empty()) free_since_ = now;
     if (unheard_.all().empty() || now > occupied_until_ + quiet_) {
       overdue_before_ = command.position;
@@ -40,9 +34,7 @@ class CommandWatch {
     if (found == unheard_.all().end())
       found = std::ranges::find(unheard_.all(), frame, &DeviceCommand::frame);
     if (found != unheard_.all().end()) return unheard_.remove(0, found - unheard_.all().begin() + 1);
-    Heard& oldest = *std::ranges::min_element(ahead_, {}, &Heard::at);
-    missed_at_ = std::max(missed_at_, oldest.at);
-    oldest = {frame, arrived};
+    missed_at_ = std::max(missed_at_, arrived);  // its delivery may be yet to come
   }
   [[nodiscard]] bool is_outranked_by(const can::Frame& frame) const {
     return !unheard_.all().empty() && frame.arbitration_key() < unheard_.all()[0].frame.arbitration_key();
@@ -72,16 +64,13 @@ class CommandWatch {
   [[nodiscard]] Nanos due() const { return unheard_.all().empty() ? kNever : free_since_ + quiet_; }
   void hand_to(CommandQueue& queue, Nanos now) {
     pass_time(now);
-    for (const DeviceCommand& command : unheard_.all()) queue.put_in_order(command);
+    for (const DeviceCommand& command : unheard_.all()) {
+      if (command.position >= doubted_before_) queue.inherit(command);
+    }
     unheard_.clear();
   }
 
  private:
-  struct Heard {
-    can::Frame frame{};
-    Nanos at = kLongAgo;
-  };
-
   // If the other gateway is silent for longer than a failed one stays, this one may have lost the segment.
   void pass_time(Nanos now) {
     if (!unheard_.all().empty() && now > due() + removal_) {
@@ -94,7 +83,7 @@ class CommandWatch {
   Nanos quiet_;
   Nanos removal_;
   CommandList unheard_;
-  std::array<Heard, 8> ahead_{};  // of their deliveries
+  Position doubted_before_ = 0;  // those are listed only so that their frames find them
   Nanos free_since_ = kLongAgo;
   Nanos occupied_until_ = kLongAgo;  // the other gateway, if it had not been idle since:
   Position overdue_before_ = 0;

@@ -61,6 +61,7 @@ void Gateways::take(const record::Event& event) {
     if (event.kind != record::EventKind::excluded) continue;
     take_view(post, event.at, 0);
     post.unheard.clear();
+    troubled_until_ = std::max(troubled_until_, event.at);
     for (const vehicle::Mapping& each : segment_of(post).mappings) {
       Lane& lane = lane_of(post, each);
       lane = {.previous = each.command ? std::nullopt : lane.previous,
@@ -110,12 +111,17 @@ void Gateways::take_view(Post& post, Nanos at, NodeSet members) {
     if (!lane.fresh.empty() && lane.fresh.back().data == lane.delivered) forget_heard_before(post, lane, at);
   }
   expect_repeats(post, at, true);
-  inherit(post);
+  inherit(post, at);
+}
+
+void Gateways::note_trouble(const record::Fault& fault) {
+  troubled_until_ = std::max(troubled_until_, lasts(fault.kind) ? fault.until : fault.at);
 }
 
 void Gateways::on_fault(const record::Fault& fault) {
   using enum vehicle::FaultKind;
   pass_time(fault.at);
+  if (fault.kind != crash && fault.kind != omission) note_trouble(fault);
   if (fault.kind == resume && fault.node == kNoNode) std::ranges::fill(cables_, Cable{});
   for (Post& post : posts_) {
     if (fault.kind == power_cycle || (fault.kind == crash && fault.node == post.node)) {
@@ -166,6 +172,7 @@ void Gateways::on_segment(const record::SegmentLine& line) {
   cable.ended |= line.kind == Kind::end;
   if (line.kind != Kind::fault) return;
   const record::Fault& fault = line.fault;
+  note_trouble(fault);
   for (Post& post : posts_) {
     const bool struck = post.segment == line.segment && post.station == fault.node;
     if (struck && fault.kind == vehicle::FaultKind::pause && fault.until != kNever)

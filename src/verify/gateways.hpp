@@ -24,7 +24,8 @@ class Gateways {
   void on_fault(const record::Fault& fault);
   void on_segment(const record::SegmentLine& line);
 
-  KESTREL_SAVED_EXCEPT((context_), posts_, cables_, under_way_, delivered_through_, timed_until_);
+  KESTREL_SAVED_EXCEPT((context_), posts_, cables_, under_way_, delivered_through_, timed_until_,
+                       troubled_until_);
 
  private:
   // Within this, the order of a frame and a gateway's own line is not known.
@@ -142,7 +143,8 @@ class Gateways {
   void take_command(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry, Nanos at);
   void expect(Post& post, StreamId stream, const can::Bytes& data, Nanos at);
   static void follow_other(Post& post, const can::Frame& frame, bool heard);
-  static void inherit(Post& post);
+  void inherit(Post& post, Nanos at) const;
+  void note_trouble(const record::Fault& fault);
   // All its set points, or only those that have been overwritten.
   void expect_repeats(Post& post, Nanos at, bool all);
   void check_not_stale(const Post& post, const record::SegmentLine& line, record::Position position,
@@ -158,6 +160,7 @@ class Gateways {
   std::map<StreamId, std::deque<Heard>> under_way_;  // submitted and not yet delivered
   std::map<StreamId, Heard> delivered_through_;      // the newest frame that has been delivered
   record::Position timed_until_ = 0;
+  Nanos troubled_until_ = kLongAgo;  // by any fault but a crash
 };
 
 }  // namespace kestrel::verify

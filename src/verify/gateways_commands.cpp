@@ -1,5 +1,7 @@
 // From the group to a device: the active gateway writes each command once, in order, unless its time runs
 // out.
+#include <cstring>
+
 #include "verify/gateways.hpp"
 #include "wire/notation.hpp"
 
@@ -24,7 +26,10 @@ void Gateways::take_command(Post& post, const vehicle::Mapping& mapping, const r
     if (post.active_since != kNever || !streams[entry.stream].has_id_of(command.frame)) continue;
     entry.late ? void(command.optional = true) : void(command.off_at = std::min(command.off_at, at));
   }
-  if (entry.late) return;
+  if (entry.late) {
+    troubled_until_ = std::max(troubled_until_, at);
+    return;
+  }
   if (mapping.repeat) lane_of(post, mapping).previous = entry.data;
   if (post.active_since != kNever) return expect(post, entry.stream, entry.data, at);
   if (mapping.repeat) return;
@@ -43,9 +48,16 @@ void Gateways::follow_other(Post& post, const can::Frame& frame, bool heard) {
   if (heard) std::erase_if(post.unheard, [](const Command& one) { return one.missed; });
 }
 
-// They are not owed. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
-void Gateways::inherit(Post& post) {
-  for (const Command& command : std::exchange(post.unheard, {})) {
+// They are owed only at a plain crash. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
+void Gateways::inherit(Post& post, Nanos at) const {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(at));
+  const bool keeps_them =
+      part == context_->parts.end() || ::strverscmp(part->second.version.c_str(), "0.7.0") >= 0;
+  for (Command& command : std::exchange(post.unheard, {})) {
+    const Nanos doubt = 2 * vehicle.classes.back().deadline + vehicle.hardware.deadline_recovery();
+    command.optional =
+        !keeps_them || troubled_until_ > command.given - doubt || at > command.given + vehicle.bound.removal;
     auto place = post.commands.end();
     while (place != post.commands.begin() && place[-1].position > command.position) --place;
     post.commands.insert(place, command);
@@ -189,8 +201,12 @@ void Gateways::note_idle(Post& post, Nanos until) {
     post.neglected = {};
   if (first == post.commands.end() || cable.troubles > 0 || cable.ended) return;
   post.neglected += std::max(
-      Nanos{0}, std::min(until, first->off_at - leeway) - std::max({free, first->given, post.held_until}));
-  if (post.neglected <= kLongestSilenceBits * segment.bit_time() + 2 * leeway) return;
+      Nanos{0}, std::min(until, first->off_at - leeway) -
+                    std::max({free, first->inherited ? std::min(post.active_since, until) : first->given,
+                              post.held_until}));
+  // An heir first leaves the other gateway a chance to write.
+  const bool inherits = std::ranges::any_of(post.commands, &Command::inherited);
+  if (post.neglected <= kLongestSilenceBits * segment.bit_time() + (inherits ? 4 : 2) * leeway) return;
   blame(post, Promise::no_silent_failure, "command-lost", first->given,
         fmt::format("did not write {}, though the segment was free", wire::format_frame(first->frame)));
   first->optional = true;

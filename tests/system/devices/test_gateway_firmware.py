@@ -18,4 +18,5 @@ def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root,
     subprocess.run(command, cwd=tmp_path, check=True)
     symbols = subprocess.check_output(["arm-none-eabi-nm", tmp_path / "gateway.o"], text=True)
     assert "Gateway10on_segment" in symbols
+    assert not re.search(r" U \w*kestrel7vehicle", symbols), "a port compiles no file of src/vehicle"
     assert re.findall(HEAP_OR_EXCEPTIONS + "|__throw", symbols) == []

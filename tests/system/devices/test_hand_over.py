@@ -350,10 +350,46 @@ def test_steps_that_the_standby_missed_long_before_are_not_taken_twice(fly, pace
         assert len(frames(history, "201", "wheel")) == len(delivered(history, "torque"))
 
 
+@pytest.mark.parametrize("stream", [TORQUE, STEPS], ids=["torque", "steps"])
+@pytest.mark.parametrize("node, stall_ms", [("gw-b", 30), ("gw-a", 3)])
+def test_a_standby_inherits_again_some_time_after_its_doubts(fly, stream, node, stall_ms):
+    for at in range(400, 405):
+        faults = fault("pause", node, at - 300, for_ms=stall_ms), fault("crash", "gw-a", at)
+        history = fly(stream + "period_ms = 2.5", *faults, duration_s=0.45, nodes=SLOW)
+        assert len(frames(history, "201", "wheel")) == 180
+
+
+def test_an_heir_does_not_repeat_what_a_stalled_controller_writes_after_all(fly):
+    set_point = TORQUE.replace("torque", "rate").replace("0x201", "0x101") + "period_ms = 900, offset_ms = 10"
+    streams = f"{TORQUE}period_ms = 50, offset_ms = 1}}, {{{set_point}, repeat = true"
+    for length in range(20, 50, 5):
+        stuck = f'kind = "bus_down", segment = "wheels", stuck = "dominant", at_ms = 100, for_ms = {length}'
+        history = fly(streams, stuck, fault("pause", "gw-a", 105, for_ms=100), duration_s=0.2, nodes=SLOW)
+        assert set_points(history) == [0, 1, 2, 3] and "gw-a" in frames(history, "201")[2]["sent_by"]
+
+
+def test_the_checker_sees_an_heir_lose_a_command(fly, checks_failed_by):
+    history = fly(TORQUE + "period_ms = 2", fault("crash", "gw-a", 100), duration_s=0.2)
+    history.remove(next(line for line in history if line.get("sent_by") == ["gw-b"]))
+    assert checks_failed_by(history) == {"command-skipped"}
+
+
+@pytest.mark.known_failure("it cannot date readings that it never heard", "agreement/reading-repeated")
+def test_a_deaf_standby_passes_on_no_old_reading(fly):
+    fast = fault("babble", "wheel", 90, own_frames=True, for_ms=12).replace("True", "true")
+    deaf = fault("link_down", "gw-b", 100, segment="wheels")
+    stream = SPEED + "period_ms = 10, offset_ms = 5"
+    history = fly(stream, fast, deaf, fault("crash", "gw-a", 160), duration_s=0.3, nodes=SLOW)
+    sent = data(frames(history, "181"))
+    places = [sent.index(one) for one in data(delivered(history, "speed"))]
+    with known_breach():
+        assert places == sorted(places)
+
+
 def test_the_checker_sees_such_a_step_taken_twice(fly, checks_failed_by):
     deaf = fault("link_down", "gw-b", 100, segment="wheels", for_ms=15)
     history = fly(STEPS + "period_ms = 10", deaf, fault("crash", "gw-a", 300), duration_s=0.4)
-    last = frames(history, "201")[-8]
+    last = next(line for line in frames(history, "201") if line["sent_by"] == ["gw-b"])
     history.append(last | {"t": last["t"] + 500})
     assert checks_failed_by(history) == {"command-repeated"}
 
