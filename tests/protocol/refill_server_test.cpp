@@ -1,4 +1,4 @@
-// The pages that answer one ask for a refill, frame by frame.
+// The pages of one range of a refill, frame by frame.
 #include "log_bench.hpp"
 #include "protocol/core/log/page_server.hpp"
 
@@ -7,11 +7,11 @@ namespace {
 
 class Streaming : public LogBench {
  protected:
-  static constexpr int kScale = 14;
+  static constexpr Position kEnd = 512;
 
   Streaming() {
     for (int i = 0; i < 2000; ++i) order(kSample);
-    server_.on_ask({Query::refill, 0, 0, kScale});
+    server_.begin({0, kEnd});
   }
 
   std::optional<can::Frame> next_frame() {
@@ -47,13 +47,13 @@ class Streaming : public LogBench {
   bool last_ = false;
 };
 
-TEST_F(Streaming, PagesFollowEachOtherUntilTheAskIsAnsweredAndOnlyTheLastSaysSo) {
+TEST_F(Streaming, PagesFollowEachOtherToTheEndOfTheRangeAndOnlyTheLastSaysSo) {
   Position reached = 0;
   while (const auto page = next_page()) {
     EXPECT_EQ(std::exchange(reached, page->end), page->first);
-    EXPECT_EQ(last_, reached == positions_in(kScale));
+    EXPECT_EQ(last_, reached == kEnd);
   }
-  EXPECT_EQ(reached, positions_in(kScale));
+  EXPECT_EQ(reached, kEnd);
 }
 
 TEST_F(Streaming, PagesGrowUntilOneIsMissed) {
@@ -62,17 +62,15 @@ TEST_F(Streaming, PagesGrowUntilOneIsMissed) {
     const Range before = std::exchange(page, next_page().value());
     EXPECT_GT(page.end - page.first, before.end - before.first);
   }
-  server_.on_ask({Query::refill, 0, page.first, kScale});
+  server_.begin({page.first, kEnd});
   const Range again = next_page().value();
   EXPECT_EQ(again.first, page.first);
   EXPECT_LT(again.end - again.first, (page.end - page.first) / 3);
 }
 
-TEST_F(Streaming, AnAskThatLetsThemGoOnRepeatsNoneAndOneForAnotherServerEndsThem) {
-  const Range first = next_page().value();
-  server_.on_ask({Query::refill, 0, 0, kScale, Yield::all, true});
-  EXPECT_EQ(next_page().value().first, first.end);
-  server_.on_ask({Query::refill, 1, 0, kScale});
+TEST_F(Streaming, NoPageFollowsAStop) {
+  ASSERT_TRUE(next_page());
+  server_.stop();
   EXPECT_FALSE(next_page());
 }
 

@@ -54,13 +54,13 @@ void Scribe::on_page(Seat seat, Page page, Refiller& refiller) {
   const bool mends = mender_.busy();
   // Without a log it knows of no frontier.
   const bool trusted = membership_.has_log() && chain_.trusted();
-  const bool keeps =
-      (refills && !trusted && refiller.covers(page.from)) || !mender_.has_hole_below(page.from);
+  const bool keeps = (refills && !trusted) || !mender_.has_hole_below(page.from);
+  const Position had = held_until(*context_.ports.store, page.from);
   journal_.keep_commission();
   mender_.write(page, keeps);
   // A power cut would take the page with it, and no quiet sync looks so far back.
   if (refills && refiller.may_lack()) journal_.flush();
-  refiller.on_page(seat, page, keeps);
+  refiller.on_page(seat, page, keeps, had);
   if (!mender_.on_page(seat, page)) return;
   journal_.hurry();
   if (mends) journal_.rush();
