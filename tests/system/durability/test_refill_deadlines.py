@@ -46,7 +46,6 @@ def test_slow_swaps_beside_mostly_prompt_messages(swap_slowly, tmp_path, seed):
     swap_slowly(tmp_path / "station.toml", seed)
 
 
-@pytest.mark.known_failure("data yields briefly while nothing counts as scarce", "timeliness/refused")
 @pytest.mark.parametrize("seed", [1, 4])
 def test_slow_swaps_beside_only_urgent_and_prompt_messages(swap_slowly, tmp_path, seed):
     swap_slowly(test_refill.prompt_station(tmp_path, 0.55), seed)

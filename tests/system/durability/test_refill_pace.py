@@ -78,19 +78,11 @@ PLANS = {
 }
 
 
-PAST_THE_LIMIT = pytest.mark.known_failure(
-    "more than f disks are lost at once, and the last go too soon after the entries became scarce",
-    "durability/hole",
-    "durability/lost",
-)
 MARKS = {
     "at the last moment, as a sensor flaps": pytest.mark.known_failure(
         "a flapping node's snapshots cost the refill about 250 messages, past the limit",
         "durability/lost",
         "membership/correct-removed",
-    ),
-    "in turn, as a sensor flaps": pytest.mark.known_failure(
-        "its last rejoin waits too long for scarce entries", "recovery/rejoin-time"
     ),
 }
 
@@ -164,7 +156,7 @@ def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, nam
 
 @pytest.mark.parametrize(
     "name",
-    ["no-patient-data", "power-cycle", "new-disk-flaps", pytest.param("short-log", marks=PAST_THE_LIMIT)],
+    ["no-patient-data", "power-cycle", "new-disk-flaps", "short-log"],
 )
 def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
     with known_breach():

@@ -136,6 +136,7 @@ void Copier::on_report(Seat seat, const Report& report) {
   take_stock(range);
   // If this computer was cut off, they have missed its later pages too.
   const auto* missed = std::ranges::find(sent_, range.first, &Range::first);
+  if (missed != sent_.end()) server_.be_wary();
   if (missed != sent_.end() && !report.complains && (stream_.without & standing_.present & ~without) == 0)
     server_.halve();
   if (missed != sent_.end() && (report.complains || without != sender)) {
@@ -191,10 +192,14 @@ void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan
   stream.flows |= readable || stream.unreadable > kMostUnreadable;
   if (!broken && stream.unreadable <= kMostUnreadable) return;
   stream.unreadable = -kComplaintGap;
-  // The next page can be read, so it reports the gap after that one.
-  if (readable) return;
   const bool is_sure = stream.reached != kNoPosition && !stock_from(store(), stream.reached).held;
-  if (++stream.complaints > (is_sure && (stream.without & standing_.present) == own() ? kMostVainReports : 1)) return;
+  const bool is_alone = is_sure && (stream.without & standing_.present) == own();
+  if (readable) {
+    stream.unreadable = 0;
+    if (is_sure) report_gap(stream.reached, is_alone);
+    return;
+  }
+  if (++stream.complaints > (is_alone ? kMostVainReports : 1)) return;
   if (is_sure || lacks_need() || (table_.listed() & own()) == 0)
     report_gap(is_sure ? stream.reached : likeliest_gap(), true);
 }
@@ -368,12 +373,13 @@ Nanos Copier::poll_offer(Yield yield, bool lists_come) {
 
 bool Copier::flows() const { return stream_.flows && context_.now < turn(kMostVainReports); }
 
-Position Copier::least_left() const {
-  if (!need_) return 0;
-  Range range = need_->range;
-  if (lacks_need() && standing_.adrift)
-    range.end = std::max(range.end, std::min(stock_from(store(), range.first).end, standing_.live_from));
-  return spans_eras(range) || need_->closed ? 1 : range.end - range.first;
+Position Copier::least_left(Position safe) const {
+  Range range = need_ && !need_->closed ? need_->range : Range{};
+  if (standing_.adrift) {
+    range.first = likeliest_gap();
+    range.end = std::min(stock_from(store(), range.first).end, safe);
+  }
+  return range.first >= range.end || spans_eras(range) ? 0 : range.end - range.first;
 }
 
 bool Copier::is_unanswered() const {

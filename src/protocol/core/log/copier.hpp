@@ -57,8 +57,8 @@ class Copier {
   [[nodiscard]] bool sends() const { return stream_.flows && stream_.server == context_.seat; }
   // Since it started, it has heard of a refill that had begun before.
   [[nodiscard]] bool is_led() const { return is_led_; }
-  // Entries that are sure to be needed yet.
-  [[nodiscard]] Position least_left() const;
+  // Entries that are sure to be needed yet, if the log reaches `safe`.
+  [[nodiscard]] Position least_left(Position safe) const;
   [[nodiscard]] bool flows() const;
   [[nodiscard]] bool has_pages() const { return own_need_.has_value(); }
   // At most f disks have the pages that are passing, or it cannot tell.
