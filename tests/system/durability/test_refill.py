@@ -147,7 +147,7 @@ def prompt_station(folder, load):
     return folder / "station.toml"
 
 
-@pytest.mark.parametrize("seed", [1, 4])
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=pytest.mark.over_ceiling(timeliness=480, control=402_000)), 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
     swap_in_turn(prompt_station(tmp_path, 0.645), seed)

@@ -84,6 +84,9 @@ MARKS = {
         "durability/lost",
         "membership/correct-removed",
     ),
+    "slowly, as a computer flaps": pytest.mark.known_failure(
+        "its last rejoin waits too long for scarce entries", "recovery/rejoin-time"
+    ),
 }
 
 

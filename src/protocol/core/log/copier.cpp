@@ -22,6 +22,11 @@ constexpr int kMostVainReports = 3;
 constexpr std::size_t kLeastKeptBytes = 10;
 constexpr int kMostStockRuns = 32;
 
+// An offer's scale says that it is Need::closed, or else gives the highest bit of its length.
+constexpr int kClosedOffer = 0;
+constexpr int offer_scale(Position size) { return std::min<int>(std::bit_width(size), kLargestScale); }
+constexpr Position least_offered(int scale) { return Position{1} << std::max(scale - 1, 0); }
+
 constexpr Tag kOfferTag{Kind::ask, static_cast<int>(Errand::offer)};
 constexpr Tag kReportTag{Kind::ask, static_cast<int>(Errand::refill)};
 
@@ -64,8 +69,8 @@ void Copier::on_heard(SeatSet seats) {
 void Copier::on_plea(Seat seat) {
   const Timing& timing = context_.timing;
   // A server that pleads in place of its next part has restarted.
-  if (seat == stream_.server &&
-      context_.now > std::max(context_.budget.last_part(), offered_at_) + 4 * timing.frame + 2 * timing.reaction)
+  if (seat == stream_.server && context_.now > std::max(context_.budget.last_part(), offered_at_) +
+                                                   4 * timing.frame + 2 * timing.reaction)
     stream_.flows = false;
   if (!need_ || need_->holders != seat_bit(seat)) return;
   vain_reports_ = 0;
@@ -86,8 +91,8 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
     return;
   }
   // One that has changed in its mailbox may go twice.
-  const bool repeats = stream_.flows && stream_.server == seat && stream_.reached == offer.from &&
-                       stream_.complainers == 0;
+  const bool repeats =
+      stream_.flows && stream_.server == seat && stream_.reached == offer.from && stream_.complainers == 0;
   // What has been kept is of no use with another server.
   if (stream_.server != seat && stream_.reached == offer.from) resumes_from_ = kNoPosition;
   if (seat != context_.seat) {
@@ -108,8 +113,17 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
   }
   server_.stop();
   table_.on_lacked({offer.from, offer.from}, offer.without & ~own() & ~seat_bit(seat));
+  note_coming({offer.from, offer.from + least_offered(offer.scale)}, seat);
   if ((offer.without & own()) != 0) return report_if_held(offer.from);
   stream_.misses_own = !stock_from(store(), offer.from).held;
+}
+
+// So that it asks for the rest if the pages stop, even with no lists.
+void Copier::note_coming(Range range, Seat seat) {
+  const Stock stock = stock_from(store(), range.first);
+  if (stock.held || range.first >= standing_.live_from) return;
+  table_.on_copied(range, seat_bit(seat));
+  table_.on_lacked({range.first, std::min(range.end, stock.end)}, own());
 }
 
 void Copier::report_if_held(Position position) {
@@ -225,11 +239,7 @@ void Copier::on_page(Seat seat, const Page& page, bool needless) {
     if ((stream_.without & own()) != 0 && !page.last) report_if_held(page.next);
     return;
   }
-  // So that it asks for more if they stop, even with no table.
-  if (const Range next{page.next, page.next + 1}; !page.last && !stock_from(store(), next.first).held) {
-    table_.on_copied(next, seat_bit(seat));
-    table_.on_lacked(next, own());
-  }
+  if (!page.last) note_coming({page.next, page.next + 1}, seat);
   if (expected == kNoPosition) {
     const Position gap = store().held_below(page.from).value_or(Range{0, store().retained_from()}).end;
     if (gap < page.from) report_gap(gap, false);
@@ -253,7 +263,8 @@ std::uint16_t Copier::kept_of(Position from) const {
   const auto fits = [&](ByteSpan kept) {
     return kept.size() >= kLeastKeptBytes && Page(context_.plan, kept).from == from;
   };
-  const auto* kept = from == stream_.reached && server() != 0 ? &kept_[stream_.server] : std::ranges::find_if(kept_, fits);
+  const auto* kept =
+      from == stream_.reached && server() != 0 ? &kept_[stream_.server] : std::ranges::find_if(kept_, fits);
   return kept != kept_.end() && fits(*kept) ? static_cast<std::uint16_t>(kept->size()) : 0;
 }
 
@@ -284,12 +295,12 @@ void Copier::stop() {
 void Copier::offer(Yield yield, bool goes_on) {
   const Need& need = *own_need_;
   // Until a page has passed, a report may yet show that they are scarce.
-  if (!goes_on && !(stream_.served && stream_.server == context_.seat && (table_.lackers(standing_.present) == need.lackers)))
+  if (!goes_on && !(stream_.served && stream_.server == context_.seat))
     yield = std::max(yield, context_.budget.yield(context_.now));
   const Ask ask{.query = Query::refill,
                 .server = context_.seat,
                 .from = goes_on ? stream_.reached : need.range.first,
-                .scale = need.closed ? kClosedOffer : 0,
+                .scale = need.closed ? kClosedOffer : offer_scale(need.range.end - need.range.first),
                 .yield = yield,
                 .goes_on = goes_on,
                 .without = goes_on ? stream_.without : need.without,
@@ -301,7 +312,8 @@ void Copier::offer(Yield yield, bool goes_on) {
 bool Copier::is_scarcer(const Need& need) const {
   const int passing = stream_.closed ? 0 : scarcity_of(stream_.without);
   const bool is_older = need.range.first < stream_.reached && stream_.reached != kNoPosition;
-  return need.scarcity() > passing || (need.scarcity() == passing && is_older && (need.without & server()) != 0);
+  return need.scarcity() > passing ||
+         (need.scarcity() == passing && is_older && (need.without & server()) != 0);
 }
 
 // If the bus is idle until then.
@@ -313,7 +325,8 @@ Nanos Copier::turn(int place) const {
   return line.idle_at() + stopped + context_.plan.adapters.busy + place * timing.lull - silence_;
 }
 
-// They step in one by one. If pages have stopped, those that miss them speak first, and otherwise the holders.
+// They step in one by one. If pages have stopped, those that miss them speak first, and otherwise the
+// holders.
 int Copier::place() const {
   const SeatSet holders = need_ ? need_->holders : standing_.present & ~own();
   const SeatSet first = stream_.flows ? ~holders : holders;
@@ -325,7 +338,8 @@ int Copier::place() const {
 bool Copier::is_first() const {
   SeatSet able = need_->holders;
   if ((able & own()) == 0) return false;
-  for (const SeatSet better : {static_cast<SeatSet>(~table_.lackers(standing_.present)), server(), standing_.steady})
+  for (const SeatSet better :
+       {static_cast<SeatSet>(~table_.lackers(standing_.present)), server(), standing_.steady})
     able &= (able & better) != 0 ? better : able;
   return std::countr_zero(able) == context_.seat;
 }
@@ -353,7 +367,8 @@ void Copier::poll_server(Yield yield) {
 Nanos Copier::poll_offer(Yield yield, bool lists_come) {
   const bool outbids = (own_need_->without & server()) != 0 && (!stream_.known || is_scarcer(*own_need_));
   const bool follows_on = is_first() || (stream_.server == context_.seat && (need_->holders & own()) != 0);
-  const bool at_once = stream_.flows ? outbids : follows_on && (!lists_come || stream_.server == context_.seat);
+  const bool at_once =
+      stream_.flows ? outbids : follows_on && (!lists_come || stream_.server == context_.seat);
   const Nanos pace = context_.plan.pace();
   Nanos due = turn(place());
   if (due != kNever && stream_.flows && !has_company_) {
@@ -375,7 +390,7 @@ bool Copier::flows() const { return stream_.flows && context_.now < turn(kMostVa
 
 Position Copier::least_left(Position safe) const {
   Range range = need_ && !need_->closed ? need_->range : Range{};
-  if (standing_.adrift) {
+  if (standing_.adrift && safe != 0) {
     range.first = likeliest_gap();
     range.end = std::min(stock_from(store(), range.first).end, safe);
   }
@@ -383,7 +398,8 @@ Position Copier::least_left(Position safe) const {
 }
 
 bool Copier::is_unanswered() const {
-  return lacks_need() && vain_reports_ >= kMostVainReports && context_.now >= turn(place() + 3 * kMostVainReports);
+  return lacks_need() && vain_reports_ >= kMostVainReports &&
+         context_.now >= turn(place() + 3 * kMostVainReports);
 }
 
 Nanos Copier::poll_report() {
@@ -435,7 +451,9 @@ Nanos Copier::poll_correction() {
 
 Nanos Copier::poll(Yield yield, bool part, bool lists_come) {
   // Part of a table cannot show that nothing is scarce.
-  if (part || (own_need_ && !own_need_->closed && leaves_few(own_need_->without) && own_need_->range.first < standing_.live_from)) yield = std::max(yield, context_.budget.yield(context_.now));
+  if (part || (own_need_ && !own_need_->closed && leaves_few(own_need_->without) &&
+               own_need_->range.first < standing_.live_from))
+    yield = std::max(yield, context_.budget.yield(context_.now));
   Nanos next = kNever;
   if (sends()) {
     poll_server(yield);
@@ -445,8 +463,6 @@ Nanos Copier::poll(Yield yield, bool part, bool lists_come) {
   return std::min({next, poll_correction(), poll_report()});
 }
 
-void Copier::fall_silent() {
-  transmitter_.cancel(kOfferTag);
-}
+void Copier::fall_silent() { transmitter_.cancel(kOfferTag); }
 
 }  // namespace kestrel::protocol::core

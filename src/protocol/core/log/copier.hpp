@@ -62,9 +62,7 @@ class Copier {
   [[nodiscard]] bool flows() const;
   [[nodiscard]] bool has_pages() const { return own_need_.has_value(); }
   // At most f disks have the pages that are passing, or it cannot tell.
-  [[nodiscard]] bool may_pass_scarce() const {
-    return !stream_.known || leaves_few(stream_.without);
-  }
+  [[nodiscard]] bool may_pass_scarce() const { return !stream_.known || leaves_few(stream_.without); }
   // The page that it is reading is one whose rest it would be sent.
   [[nodiscard]] bool would_resume() const {
     return (stream_.without & standing_.present) == own() && kept_of(stream_.reached) != 0;
@@ -83,8 +81,8 @@ class Copier {
     int unreadable = 0;       // parts
     int complaints = 0;       // its own, of that page
     bool flows = false;
-    bool served = false;  // a page has passed
-    bool known = false;  // how scarce its entries are
+    bool served = false;      // a page has passed
+    bool known = false;       // how scarce its entries are
     bool misses_own = false;  // the offer does not name this disk, which lacks its entries
     bool insists = false;     // on its own offer, since another server has not heard it
     bool closed = false;
@@ -92,6 +90,7 @@ class Copier {
   };
 
   void take_stock(Range range);
+  void note_coming(Range range, Seat seat);
   void report_if_held(Position position);
   void report(const Report& report);
   void report_gap(Position from, bool complains);
@@ -129,7 +128,7 @@ class Copier {
   std::optional<Need> own_need_;  // the scarcest that this disk holds
   Stream stream_;
   std::array<ByteSpan, kMaxComputers> kept_{};  // of each server's last page
-  std::array<Range, 8> sent_{};  // its last pages, the newest first
+  std::array<Range, 8> sent_{};                 // its last pages, the newest first
   SeatSet supplanted_ = 0;  // by this computer, as others complained that their pages had stopped
   Position resumes_from_ = kNoPosition;  // a broken page,
   std::uint16_t resumes_after_ = 0;      // and the most bytes that anybody has kept of it
@@ -139,10 +138,10 @@ class Copier {
   Yield offered_yield_ = Yield::none;
   int vain_reports_ = 0;
   std::uint8_t salt_ = 0;
-  bool hopeful_ = false;  // a holder has been heard, or there has been an offer, since its last report
+  bool hopeful_ = false;      // a holder has been heard, or there has been an offer, since its last report
   bool has_company_ = false;  // another computer has been heard since the last part
   bool is_led_ = false;
-  bool prompt_ = false;   // a holder may have restarted
+  bool prompt_ = false;  // a holder may have restarted
 };
 
 }  // namespace kestrel::protocol::core
