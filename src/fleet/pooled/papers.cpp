@@ -77,6 +77,12 @@ std::optional<Submitted> read_submitted(const fs::path& folder) {
 }
 
 void draft_papers(const fs::path& folder, const pool::Job& job) {
+  // A fetch that was under way as the last fleet ended may have left its copy.
+  if (std::error_code none; !is_on_pool(folder)) {
+    for (const fs::path& left : std::vector<fs::path>(fs::directory_iterator(papers_in(folder), none), {})) {
+      if (left.filename() == "so-far" || left.extension() == ".so-far") fs::remove_all(left);
+    }
+  }
   if (!is_on_pool(folder) && fs::exists(papers_in(folder)) && !fs::is_empty(papers_in(folder)))
     throw vehicle::InputError(papers_in(folder).string() + " holds other files; move it away");
   fs::remove_all(draft_papers_in(folder));

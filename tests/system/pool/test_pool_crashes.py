@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import select
+import shutil
 from pathlib import Path
 
 import pooled_fleets
@@ -98,11 +99,12 @@ def test_a_new_standby_does_not_erase_a_failure_that_the_servers_have_forgotten(
     second = pool.add_machine().start()
     command = pool.submit(*fleet.arguments, name="again")
     second.join.says("became the owner")
+    command.kill()  # or it would hear of the failure itself
     first.resume()
     first.join.says("was replaced")
-    fleet.await_roll(lambda vehicle: vehicle["program_failed"] or vehicle["time_s"] > 1.5)
+    eventually(is_saved, "the failure is on the server again", 300)
     fleet.slow.unlink()
-    command.wait(1)
+    pool.submit(*fleet.arguments, name="last").wait(1)
 
 
 @pytest.mark.parametrize("attempt", range(3))
@@ -131,3 +133,13 @@ def test_an_injection_that_comes_as_a_flight_ends_does_not_cost_that_flight(make
 
 def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
+def test_a_copy_that_a_late_fetch_has_left_blocks_no_resume(make_pool, six, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = "fleet", six, "--vehicles", 1, "--duration", 0.1, "--out", "out"
+    pool.submit(*fleet).wait(0)
+    for left in "so-far/vehicle-001", "vehicle-001.so-far":
+        shutil.copytree(tmp_path / "out/vehicle-001", tmp_path / "out/pool" / left)
+    pool.submit(*fleet, "--resume").wait(0)
