@@ -9,10 +9,12 @@
 1. The survivor's log has the same term and length as the new one, so it follows that and keeps its old streams. Those never get a leader, and its refusals reach clients before the others' answers.
 2. The survivor leads, with a snapshot whose term is wrong. Nobody can follow, so the padding that forces a new snapshot is never committed.
 3. The old and the new leader both stay, in one term. The third server follows each in turn, and no stream has a quorum. This showed only after we had cured the first two.
-4. An empty server leads an empty list, while the other two work on streams that it lacks. Our first rule made this worse: it emptied the leader again and again.
+4. The list has no leader. Two servers still name the third, which is empty, and never stand themselves. Our first rule made this worse: it emptied the third again and again. We misread it once, as an empty leader.
 5. A stream's leader misnumbers its own log, and commits nothing more, though every replica looks level.
 
-**Fix.** A server starts empty if it makes no progress while a quorum of the others can do without it: after 10 looks, a second apart, without a leader, or else 45. If every server is heard and a stream still has no leader, is not in the list or takes no write, they start empty in turn, from 45 looks on. The fleet's or campaign's command sends its job again, as after any loss of disks. We did not stop empty servers from voting, since a pool must also start after all have lost their disks.
+**Fix.** A server starts empty if it makes no progress while a quorum of the others can do without it: after 10 looks, a second apart, without a leader, or else 45. If every server is heard and the list still has no leader, or a stream has none, is not in the list or takes no write, they start empty in turn, from 45 looks on. The fleet's or campaign's command sends its job again, as after any loss of disks. We did not stop empty servers from voting, since a pool must also start after all have lost their disks.
+
+**Measured.** Of 98 rounds in which most faults took two or three disks, 95 ended with every server up within 33 s, and two after 67 and 224 s. One met the fourth ending, which we then gave its rule. No trial has shown that rule at work.
 
 **Cost.** Each server asks every server for its state once a second.
 

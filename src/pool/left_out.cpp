@@ -120,11 +120,13 @@ void watch_for_being_left_out(const ServerAddress& server, const Settings& setti
       if (!monitor) monitor.emplace(Settings{{server}, ""}, credentials, 0s, kMonitor);
       const Holder self = holder_of(*monitor, server.name());
       const std::vector<Holder> others = others_of(*monitor, server, settings);
-      found = stragglers(self, others, settings);
+      // Without a leader of the list, an empty server is given no stream.
+      const bool listed = self.lists_the_streams || std::ranges::any_of(others, &Holder::lists_the_streams);
+      if (listed) found = stragglers(self, others, settings);
       // While a server is away, that may explain any standstill.
       if (std::ranges::count_if(others, &Holder::stores) + 1 != std::ssize(settings.servers)) return;
       if (!client) client.emplace(Settings{{server}, ""}, credentials, 0s);
-      const bool dead = has_a_dead_stream(self, others);
+      const bool dead = !listed || has_a_dead_stream(self, others);
       if (!dead && ++looks_since_write > kLooksBetweenWrites &&
           attempt([&] { Store(*client).mark_streams(); }))
         looks_since_write = 0;
