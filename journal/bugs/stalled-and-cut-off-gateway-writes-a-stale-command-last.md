@@ -6,7 +6,8 @@
 
 **Cause.** It delivered that command from its queue, and nothing there showed the removal.
 
-**Fix.** A delivery whose frames are old by their timestamps makes it wait until the log has moved again. At first only an old frame of the segment did that, but the command went out before that was read.
+**Fix.** A delivery whose frames are old by their timestamps makes it read the segment's queue first. An old frame there makes it wait until the log has moved again.
+I first let the old delivery alone do that. A campaign then lost a command that a burst had held up, with no stall.
 
 **Cost.** After such a stall, commands wait for up to a beat.
 

@@ -57,6 +57,7 @@ class CommandQueue {
       : controllers_(controllers), abort_time_(abort_time), segment_(segment) {}
 
   [[nodiscard]] Nanos abort_time() const { return abort_time_; }
+  void wait_until(Nanos at) { free_at_ = std::max(free_at_, at); }
   void push(const DeviceCommand& command) { waiting_.add(command); }
   // Ahead of any later ones that are not yet in the controller.
   void inherit(DeviceCommand command) {

@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 import pytest
 from known import known_breach
@@ -320,6 +321,13 @@ def test_a_gateway_that_was_cut_off_in_a_stall_writes_no_old_command(fly):
         faults = fault("pause", "gw-a", 100, for_ms=50), fault("link_down", "gw-a", cut, for_ms=100)
         history = fly(TORQUE + "period_ms = 40, offset_ms = 21", *faults, duration_s=0.28, nodes=nodes)
         assert set_points(history) == list(range(7))
+
+
+def test_a_command_whose_delivery_a_burst_holds_up_is_written(simulate, history_of, tmp_path):
+    case = Path(__file__).with_name("held_up")
+    simulate(case / "vehicle.toml", case / "scenario.toml")
+    history = history_of(tmp_path / "run")
+    assert len(frames(history, "201", segment="w")) == len(delivered(history, "t", "gw-a")) > 0
 
 
 def test_frequent_readings_do_not_put_off_the_inherited_commands(fly):
