@@ -55,7 +55,9 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     choices.*choice = eased + kLeastRelief <= strain;
     if (choices.*choice) strain = eased;
   }
-  if (vehicle.hardware.is_stock()) return choices;
+  // If beats and life-signs alone fill the bus, the vehicle needs a longer removal time, and is told so.
+  if (strain <= kFailing || vehicle.hardware.is_stock() || CoreLayout(vehicle, choices).upkeep() >= 1)
+    return choices;
   // The last resort is a longer beat, which lengthens every timeout. Each of these either divides the time
   // that a removal counts, or keeps some beats on the ticks.
   const Nanos usual = beat_of(vehicle);

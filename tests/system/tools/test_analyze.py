@@ -157,6 +157,7 @@ def test_every_class_of_kestrel_9_is_proved_without_faults(kestrel, root, tmp_pa
     assert max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000) <= 1250
 
 
+@pytest.mark.over_ceiling(attitude=4_600)
 def test_without_faults_kestrel_9_is_proved_on_both_buses_at_1_ms(kestrel, expect_known, root, tmp_path):
     vehicle = kestrel_9_without_crashes(root, tmp_path, 0)
     result = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)
