@@ -14,6 +14,7 @@
 
 The second rule needs a free mailbox, so it does not apply to stock adapters, one mailbox or slow software. A spare also no longer takes its vouch back for a regular whose log differs.
 
-**Wrong guess.** The first rule alone gives 2.13 ms on the traced run, by its frames' times.
+**Wrong guess.** The first rule alone gives 2.13 ms on the traced run, by its frames' times. And we took a free mailbox for certain. A sender that is itself on the wire may load its veto
+behind that frame, and miss one arbitration. Fresh vehicles of the sweep found that (`VetoSweep.AVetoThatMissesAnArbitrationIsAwaited`), and readers now give such a sender one more frame.
 
 **Tests.** `test_brief_cuts_of_two_computers_cost_no_deadline` and `test_a_cut_of_one_computer_that_ends_in_a_tick_costs_no_deadline`.
