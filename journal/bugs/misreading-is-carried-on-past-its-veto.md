@@ -12,6 +12,8 @@ The sender vetoed only at the question of a computer whose vouch had differed. I
 **A second way.** More aims at that vehicle found a group that stood before any vouch had covered the frame. Three misreaders listed it alike, and outvoted their sender's own list.
 Readers' lists now count only for a sender that has not answered, or for frames older than its last twenty.
 
+**A third.** At vehicle 4473 the misreaders' vouches were loaded and never sent, and the carrier counted those. They now count only if one was heard, or the sender has left three questions unanswered.
+
 **Cost.** A few more vetoes during a carry.
 
-**Test.** `VetoSweep.NoMisreadingIsCarriedOnBySlowComputers`.
+**Tests.** `VetoSweep.NoMisreadingIsCarriedOnBySlowComputers` and `VetoSweep.VouchesThatWereNeverSentUpholdNothing`.

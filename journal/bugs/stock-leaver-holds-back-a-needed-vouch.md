@@ -1,4 +1,4 @@
-# stock-leaver-holds-back-a-needed-vouch (open)
+# stock-leaver-holds-back-a-needed-vouch
 
 **Found by** `campaign --stock`, seed 626201107. A model traced it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Computer::next_turn` puts a leaver's beat off by two turns, although the majority needs it. Since some log differs, `Stall::timeouts` gives a voter only one `confirm` after a vouch in vain. It stands, and the others go on without it.
 
-**Cure to try.** Take those two turns only while no computer differs or stands. In a trial build none of the 40 instants failed. No campaign was run with it.
+**Fix.** It takes those two turns only while no computer differs or stands.
 
 **Test.** `test_a_leaver_that_the_majority_needs_costs_no_other_computer_its_membership`.

@@ -20,15 +20,13 @@ def instants(first_ms, count):
     return [(seed, first_ms + 1.37 * seed) for seed in range(count)]
 
 
-@pytest.mark.known_failure("a leaver vouches two turns late, although it is needed", EXCLUDED, *HELD_UP)
 def test_a_leaver_that_the_majority_needs_costs_no_other_computer_its_membership(simulate, tmp_path):
     vehicle = stock_vehicle(tmp_path, "abcde", 2000, 1800, 7)
     for seed, at_ms in instants(27, 50):
         cut, leave = fault("link_down", at_ms, node="d", for_ms=7), fault("leave", at_ms + 10, node="a")
         scenario = write_scenario(tmp_path, 0.2, crash("c", at_ms), cut, leave, seed=seed)
         assert simulate(vehicle, scenario, judged=False)["exclusions"] > 0
-        with known_breach():
-            assert EXCLUDED not in failures_in(tmp_path / "run")
+        assert EXCLUDED not in failures_in(tmp_path / "run")
 
 
 @pytest.mark.known_failure("its last sender is error-passive, and misses the next frame", EXCLUDED, *HELD_UP)
