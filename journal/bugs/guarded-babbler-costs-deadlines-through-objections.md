@@ -11,8 +11,6 @@ One objection put a round in dispute, the next began that wait again, and urgent
 **Fix.** A later objection does not prolong the wait of a round that is in dispute already, since the first has roused every sender. The wait also
 [ends as soon as the bus shows that no veto is coming](brief-cut-of-two-computers-makes-k9-attitude-late.md).
 
-That still left 1.96 ms in one run. So an objection is also ignored if no round is under way, no log differs, and no vouch or error has just passed.
-
-**Cost.** A reader that misses a round's first vouch without any error now ignores the objection to it, just as if it had missed the objection. That is a second fault.
+**Tried.** One message still takes 1.96 ms, and is flagged: an objection just after one round puts the next in dispute, and five frames that outrank any veto follow that. Ignoring an objection that follows no vouch did not cure it, and would narrow the defence, so it was taken out again.
 
 **Test.** `test_a_guarded_babbler_that_repeats_an_objection_costs_no_deadline`.

@@ -9,6 +9,6 @@
 **Fix.** Others can take such a frame only after a failed attempt, which counts by itself. So a void frame counts only on stock adapters, which tell of no attempts.
 
 **On stock adapters.** Vehicles 3607 and 3932, beyond the earlier sweeps, had the same gap by another way. A slow frame held the sender's adapter until after it had given its log up, so that frame too could not be accounted for.
-A stock node now keeps its log while its veto waits, for as long as readers would. That can put off its `excluded` by as much.
+One mailbox and slow software did the same. Such a node now vetoes before it gives up, and keeps its log while its veto waits, for as long as readers would. That can put off its `excluded` by as much.
 
 **Tests.** `VetoSweep.ASenderWhoseFrameWasVoidStillVetoesInFull` and `VetoSweep.AStockSenderWhoseDataIsStuckStillVetoesInFull`.

@@ -28,6 +28,10 @@ void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {
     given_ = chain_.given();
     given_at_ = context_.now;
     witnesses_ = members & ~only(context_.self);
+    // Another node's frame does not show that it has heard the round.
+    NodeSet computers = 0;
+    for (const NodeId node : context_.plan.computers) computers |= only(node);
+    if ((witnesses_ & computers) != 0) witnesses_ &= computers;
   }
   if (!overdue && !chain_.forgetful() && mender_.has_hole_below(held_from_)) return;
   const bool member = membership_.is_member();
