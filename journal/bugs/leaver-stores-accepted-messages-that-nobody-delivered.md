@@ -10,6 +10,9 @@
 
 **Wrong guess.** A first form stored everything once no computer was a member. That is just what follows the last member's crash.
 
+A tester (a model) then cut a sensor off over the round, as leaver-takes-a-cut-off-sensor-for-a-witness. Its next frame showed only that it lived. So while any computer is a member, only a computer is a witness
+(`test_a_sensor_that_missed_the_round_is_no_witness`). If none is, a sensor still is.
+
 **Cost.** An accept that needs a steward's disk can take a beat longer.
 
 **Test.** `test_a_leaver_stores_nothing_that_nobody_delivers`.

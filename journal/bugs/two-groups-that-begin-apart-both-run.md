@@ -10,7 +10,7 @@
 
 **Rejected.** Ending the group at the sign itself. A babbler may repeat a banner from a life under an older plan, and could then end a healthy group again and again.
 
-**Cost.** None without such a sign. Which group goes on is chance, since plans have no order. If neither sends a plain vouch, both run until the next banner: five removal times at the most.
+**Cost.** None without such a sign. Which group goes on is chance, since plans have no order. If neither sends a plain vouch, both run until the next banner, which comes every five removal times, and the challenge after it.
 Until then only the frames' checks and the senders' vetoes keep their data apart. Two plans that share no node, so that neither misses one, send no banner.
 
 **Tests.** `OtherPlan.OneOfTwoGroupsThatBeganApartEndsOnceTheCutIsMended` and `OtherPlan.OnlyOneOfTwoBusyGroupsGoesOnAfterACut`. Their mixed deployment used to give stock adapters gates.

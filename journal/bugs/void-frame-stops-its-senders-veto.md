@@ -11,4 +11,7 @@
 **On stock adapters.** Vehicles 3607 and 3932, beyond the earlier sweeps, had the same gap by another way. A slow frame held the sender's adapter until after it had given its log up, so that frame too could not be accounted for.
 One mailbox and slow software did the same. Such a node now vetoes before it gives up, and keeps its log while its veto waits, for as long as readers would. That can put off its `excluded` by as much.
 
+**Also.** A slow sender was silent once the unconfirmed end of its own log had removed it. It now vetoes for as long as the confirmed view has it (`VetoSweep.NoMisreadingIsCarriedOnBySlowComputers`).
+Every wider sweep of vehicles that react in 1.2 ms has found another gap, so more may remain there.
+
 **Tests.** `VetoSweep.ASenderWhoseFrameWasVoidStillVetoesInFull` and `VetoSweep.AStockSenderWhoseDataIsStuckStillVetoesInFull`.

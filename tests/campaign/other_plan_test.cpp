@@ -180,7 +180,7 @@ TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
       const Nanos one = std::max({last[0], last[1], last[2]});
       const Nanos other = std::max({last[4], last[5], last[6]});
       EXPECT_GT(std::min(one, other), 790ms) << "they did not both begin: " << hardware << ", " << seed;
-      const Nanos to_next_banner = 5 * job.vehicle.bound.removal;
+      const Nanos to_next_banner = 6 * job.vehicle.bound.removal;  // with time for the challenge
       EXPECT_LT(std::min(one, other), 870ms + to_next_banner) << hardware << ", " << seed;
       EXPECT_GT(std::max(one, other), 1950ms) << hardware << ", " << seed;
     }

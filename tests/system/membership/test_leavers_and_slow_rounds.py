@@ -6,7 +6,7 @@ import random
 import pytest
 from breaches import failures_in
 from inputs import VEHICLES
-from sketches import crash, fault, write_scenario
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
 @pytest.mark.parametrize("seed", range(922, 926))
@@ -58,3 +58,25 @@ def test_a_leaver_stores_nothing_that_nobody_delivers(kestrel, history_of, tmp_p
         kestrel("run", VEHICLES / "busy-three.toml", scenario, "--in-process", "--out", run, status=None)
         assert history_of(run, "--node", "c2", "--event", "excluded")
         assert not [check for check in failures_in(run) if check.startswith(("durability", "agreement"))]
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_sensor_that_missed_the_round_is_no_witness(simulate, history_of, tmp_path, seed):
+    """The last computer that is a member crashes between a round and its delivery."""
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], stream("rate", "imu", 2, "slow"))
+    run, faults = tmp_path / "run", [fault("leave", 5, node="c2"), crash("c0", 5.8, restart_after_ms=60)]
+    simulate(vehicle, write_scenario(tmp_path, 0.2, *faults, seed=seed), judged=False)
+    at_ms = next(
+        line["t"] / 1000
+        for line in history_of(run, "--event", "deliver", "--node", "c1")
+        if line["t"] > 19_000
+    )
+    faults += [
+        crash("c1", at_ms - 0.03, restart_after_ms=40),
+        fault("link_down", at_ms - 0.6, node="imu", for_ms=1.2),
+    ]
+    simulate(vehicle, write_scenario(tmp_path, 0.2, *faults, seed=seed), judged=False)
+    accepted, delivered = (
+        {line["pos"] for line in history_of(run, "--event", event)} for event in ("accept", "deliver")
+    )
+    assert accepted and accepted <= delivered
