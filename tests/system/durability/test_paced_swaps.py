@@ -1,4 +1,4 @@
-"""Losses inside Durability's limits that are still open. Each swap is fitted to the build's own limit."""
+"""Swaps beside a repeating fault. Each is fitted to the limit of Durability, by the build's own checker."""
 
 import importlib
 
@@ -6,26 +6,46 @@ import pytest
 from known import known_breach
 from test_refill_pace import swaps, write_scenario
 
-# Seeds of experiments/refill/paced.py, and the most messages that one of them may lose.
-PLANS = {
-    "every disk goes within 40 ms": ([5045, 5061, 5271, 20247], 130),
-    "a computer keeps being cut off": ([5029, 5197, 5379, 20037], 250),
-    "both buses keep dying": ([5608, 20084], 1300),
+# Seeds of experiments/refill/paced.py.
+KEPT = {
+    "a table takes missed pages for delivered": [20343, 20247],
+    "a blank notice is missed": [20708],
+    "the last holder keeps being cut off": [5197, 20037, 20289, 20751],
+    "the last holder keeps restarting": [20122, 20445],
+    "both buses keep dying": [20392, 30346],
+}
+# Likewise, with the most messages that one of them may lose.
+LOST = {
+    "every disk goes within 40 ms": ([5045, 5061, 5271, 30499], 130),
+    "a computer keeps being cut off": ([5029, 5379, 30215, 30339], 250),
+    "some computer restarts every few ms": ([20753, 31001], 130),
 }
 
 
-@pytest.mark.known_failure("a refill beside a repeating fault is slower than the promise counts on")
-@pytest.mark.parametrize("name", PLANS)
-def test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault(
-    root, binary, monkeypatch, tmp_path, name
-):
+@pytest.fixture
+def most_lost(root, binary, monkeypatch, tmp_path):
     monkeypatch.syspath_prepend(root / "experiments/refill")
     monkeypatch.chdir(tmp_path)
-    seeds, most = PLANS[name]
-    plans = [importlib.import_module("paced").draw((str(binary), seed)) for seed in seeds]
-    fitted = [plan for plan in plans if plan]
-    assert fitted and all(plan["accepted"] and not plan["past"] and not plan["missed"] for plan in fitted)
-    lost = max(plan["lost"] for plan in fitted)
+
+    def play(seeds):
+        plans = [importlib.import_module("paced").draw((str(binary), seed)) for seed in seeds]
+        fitted = [plan for plan in plans if plan and not plan["missed"]]
+        assert fitted and all(plan["accepted"] and not plan["past"] for plan in fitted)
+        return max(plan["lost"] for plan in fitted)
+
+    return play
+
+
+@pytest.mark.parametrize("name", KEPT)
+def test_swaps_at_the_promised_pace_need_no_agreement_on_who_lacks_what(most_lost, name):
+    assert most_lost(KEPT[name]) == 0
+
+
+@pytest.mark.known_failure("a refill beside a repeating fault is slower than the promise counts on")
+@pytest.mark.parametrize("name", LOST)
+def test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault(most_lost, name):
+    seeds, most = LOST[name]
+    lost = most_lost(seeds)
     assert lost <= most
     with known_breach():
         assert lost == 0

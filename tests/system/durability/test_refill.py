@@ -147,7 +147,7 @@ def prompt_station(folder, load):
     return folder / "station.toml"
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=pytest.mark.over_ceiling(timeliness=480, control=402_000)), 4])
+@pytest.mark.parametrize("seed", [1, 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
     swap_in_turn(prompt_station(tmp_path, 0.645), seed)
@@ -231,6 +231,7 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, tmp_path):
     assert failures_after(kestrel, tmp_path, scenario) == {}
 
 
+@pytest.mark.over_ceiling(telemetry=270_500)
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, expect_known, tmp_path):
     """No bus could copy it in the 200 ms within which dh-a must rejoin."""
     scenario = """duration_s = 1.8

@@ -84,7 +84,7 @@ MARKS = {
         "durability/lost",
         "membership/correct-removed",
     ),
-    "slowly, as a computer flaps": pytest.mark.known_failure(
+    "at the last moment, as the first computer flaps": pytest.mark.known_failure(
         "its last rejoin waits too long for scarce entries", "recovery/rejoin-time"
     ),
 }
