@@ -38,6 +38,7 @@ BUGS = {
     "stock-refill-is-late": (["recovery/refill-time"], []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
+    "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }
 
 
@@ -70,6 +71,7 @@ def test_no_seed_or_instant_shows_the_bug(simulate, tmp_path, name):
 def test_no_seed_or_instant_brings_the_bug_back(simulate, tmp_path, name):
     for shown in signs_in_each_try(simulate, tmp_path, TESTS / "cured_bugs" / name):
         assert not shown
+        assert failures_in(tmp_path / "run").keys() <= set(BUGS[name][1])
 
 
 def test_the_campaign_of_the_flatsats_walkthrough_meets_none(kestrel, root, tmp_path):
