@@ -16,6 +16,8 @@
 
 **Measured.** Of 98 rounds in which most faults took two or three disks, 95 ended with every server up within 33 s, and two after 67 and 224 s. One met the fourth ending, which we then gave its rule. No trial has shown that rule at work.
 
+**Still open.** With all the rules, 37 further rounds ended within 58 s. One more had not ended after over three minutes, when we stopped the trial, and no server had emptied itself. We did not trace it, and no test shows it.
+
 **Cost.** Each server asks every server for its state once a second.
 
 **Test.** `test_a_server_that_alone_has_kept_its_disk_joins_the_others_again` makes the first ending. The others are races inside the engine, and only random faults reach them.

@@ -58,7 +58,8 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   options.on_verdict = [&](verify::Verdict verdict) {
     // Another try would hide it.
     const auto came_first = [&](const record::ProgramFailure& failure) {
-      return (failure.cause == "assertion" || failure.cause == "state") && failure.at <= disturbed_at;
+      const bool is_check = failure.cause == "assertion" || failure.cause == "state";
+      return failure.at < disturbed_at || (is_check && failure.at == disturbed_at);
     };
     if (disturbed_at != kNever && std::ranges::none_of(verdict.program_failures, came_first))
       verdict.end.counters[kDisturbed] = 1;

@@ -44,9 +44,15 @@ std::multiset<std::string> programs_in(const record::Provenance& provenance) {
   return hashes;
 }
 
-// The ledger does not tell, since a fleet that never took off brings the earlier one's runs back.
-bool had_other_programs(const std::filesystem::path& run, const Member& member) try {
-  return programs_in(record::Reader(run).info().provenance) != programs_in(member.options.provenance);
+// Whether any part of that run was this very flight. The ledger does not tell, since a resume replaces it,
+// and a fleet that never took off brings the earlier one's runs back.
+bool has_flown(const std::filesystem::path& run, const Member& member) try {
+  const record::RunInfo wanted = member.job.info();
+  return std::ranges::any_of(record::Reader(run).outline().infos(), [&](const record::RunInfo& part) {
+    return part.vehicle == wanted.vehicle && part.scenario == wanted.scenario &&
+           part.protocol == wanted.protocol && part.provenance.version == member.options.provenance.version &&
+           programs_in(part.provenance) == programs_in(member.options.provenance);
+  });
 } catch (const vehicle::InputError&) {
   return false;
 }
@@ -71,7 +77,7 @@ class Fleet {
       ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again,
                       spec.resume ? next_resume(spec, items_) : shard::Resumes{});
       items_ = ledger_->pending();
-      if (ledger_->ran_before() && !spec.resume) keep_unlisted_failures();
+      if ((ledger_->ran_before() || spec.has_programs) && !spec.resume) keep_unlisted_failures();
       merged_.results = ledger_->results();
       for (const auto& [item, summary] : merged_.results) {
         if (finished_line(item, summary).state != State::finished)
@@ -145,8 +151,12 @@ class Fleet {
   void keep_unlisted_failures() {
     std::erase_if(items_, [&](std::uint64_t item) {
       const std::filesystem::path run = folder_of(item);
-      const Line last = judged_line(item, run);
-      if (!last.failed() || had_other_programs(run, spec_.member(static_cast<int>(item)))) return false;
+      const auto listed = ledger_.value().discarded().find(item);
+      const bool is_listed = listed != ledger_.value().discarded().end();
+      if (!is_listed && spec_.has_programs && !has_flown(run, spec_.member(static_cast<int>(item))))
+        return false;
+      const Line last = is_listed ? finished_line(item, listed->second) : judged_line(item, run);
+      if (!last.failed()) return false;
       fmt::print(
           stderr,
           "kestrel: {} failed before, and is not flown again. To fly it afresh, choose another --out\n",
@@ -155,9 +165,9 @@ class Fleet {
         merged_.missing.push_back(folder_name(item));
         failed_without_result_[folder_name(item)] = last.verdict();
       } else if (last.state == State::finished) {
-        ledger_.value().record(item, summary_in(run));
+        ledger_.value().record(item, is_listed ? listed->second : summary_in(run));
       } else {
-        ledger_.value().record_cut_short(item, summary_in(run));
+        ledger_.value().record_cut_short(item, is_listed ? listed->second : summary_in(run));
       }
       return true;
     });

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <fstream>
 
 namespace kestrel::pool {
 
@@ -15,6 +16,9 @@ namespace {
 // It lies outside the copy of the submitter's files. Whatever reads it, such as a backup, is no program of
 // the job.
 constexpr const char* kStrangersFile = "bait";
+// The kernel reports no read of an empty file. No program is likely to begin one with these.
+constexpr std::string_view kBlank = " \t \n";
+constexpr std::uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
 
 bool may_hold_settings(const fs::path& folder) {
   std::error_code unreadable;
@@ -51,8 +55,7 @@ std::vector<std::string> unsent_files(const Job& job) {
   return unsent;
 }
 
-Decoys::Decoys(const Workplace& place)
-    : place_(place), events_(os::checked(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "inotify_init")) {}
+Decoys::Decoys(const Workplace& place) : place_(place), uses_(kReads | IN_MODIFY), reads_(kReads) {}
 
 void Decoys::lay(const std::vector<std::string>& unsent) {
   lay_one(kStrangersFile);
@@ -69,26 +72,41 @@ void Decoys::lay_one(const std::string& file) {
   fs::create_directories(decoy.parent_path(), in_the_way);
   const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!made) return;
-  // The kernel reports no read of an empty file.
-  os::checked(static_cast<int>(::write(made.get(), "\n", 1)), decoy.c_str());
-  watch(file);
-}
-
-// With one event for each file, the kernel's queue cannot overflow.
-void Decoys::watch(const std::string& file) {
-  const int watch = ::inotify_add_watch(events_.get(), decoy_of(file).c_str(),
-                                        IN_ACCESS | IN_CLOSE_NOWRITE | IN_MODIFY | IN_ONESHOT);
-  if (watch >= 0 || errno != ENOENT) files_[os::checked(watch, "inotify_add_watch")] = file;
+  os::checked(static_cast<int>(::write(made.get(), kBlank.data(), kBlank.size())), decoy.c_str());
+  for (Watch* watch : {&uses_, &reads_}) watch->add(file, decoy);
 }
 
 std::vector<std::string> Decoys::take_reads() {
-  std::vector<std::string> read;
+  std::set<std::string> read = uses_.take_reads();
+  for (const std::string& file : reads_.take_reads()) {
+    std::string start(kBlank.size(), '\0');
+    std::ifstream(decoy_of(file)).read(start.data(), std::ssize(start));
+    if (start == kBlank) read.insert(file);
+  }
+  // The next try must find them as this one did.
+  for (const std::string& file : read) {
+    std::error_code gone;
+    fs::remove(decoy_of(file), gone);
+    lay_one(file);
+  }
+  if (read.contains(kStrangersFile)) read.clear();
+  return {read.begin(), read.end()};
+}
+
+Decoys::Watch::Watch(std::uint32_t kinds)
+    : kinds_(kinds), events_(os::checked(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "inotify_init")) {}
+
+void Decoys::Watch::add(const std::string& file, const fs::path& decoy) {
+  const int watch = ::inotify_add_watch(events_.get(), decoy.c_str(), kinds_ | IN_ONESHOT);
+  if (watch >= 0 || errno != ENOENT) files_[os::checked(watch, "inotify_add_watch")] = file;
+}
+
+std::set<std::string> Decoys::Watch::take_reads() {
+  std::set<std::string> read;
   for (inotify_event event{}; ::read(events_.get(), &event, sizeof event) > 0;) {
     const auto watched = files_.extract(event.wd);
-    if (watched && (event.mask & (IN_ACCESS | IN_CLOSE_NOWRITE)) != 0) read.push_back(watched.mapped());
+    if (watched && (event.mask & kReads) != 0) read.insert(watched.mapped());
   }
-  for (const std::string& file : read) watch(file);
-  if (std::ranges::count(read, kStrangersFile) != 0) read.clear();
   return read;
 }
 

@@ -15,17 +15,30 @@ class Decoys {
 
   // Wherever there is no file yet.
   void lay(const std::vector<std::string>& unsent);
-  // The submitter's files whose decoys have been read since the last call, unless they were written first.
+  // The submitter's files whose decoys have been read since the last call, unless they were replaced first.
   std::vector<std::string> take_reads();
 
  private:
+  // With one event for each file, the kernel's queue cannot overflow.
+  class Watch {
+   public:
+    explicit Watch(std::uint32_t kinds);
+    void add(const std::string& file, const std::filesystem::path& decoy);
+    // Those whose first event has been a read.
+    std::set<std::string> take_reads();
+
+   private:
+    std::uint32_t kinds_;
+    os::Fd events_;
+    std::map<int, std::string> files_;
+  };
+
   [[nodiscard]] std::filesystem::path decoy_of(const std::string& file) const;
   void lay_one(const std::string& file);
-  void watch(const std::string& file);
 
   const Workplace& place_;
-  os::Fd events_;
-  std::map<int, std::string> files_;  // by watch
+  Watch uses_;
+  Watch reads_;  // which also shows one after an append
 };
 
 }  // namespace kestrel::pool

@@ -91,7 +91,7 @@ void expect_same(const Header& found, const Header& wanted, const fs::path& path
 }
 
 bool is_of_another_job(const fs::path& ledger, const Job& job) try {
-  const std::optional<Header> header = read_ledger(ledger, true).header;
+  const std::optional<Header> header = read_ledger(ledger).header;
   return header && header->job != job;
 } catch (const InputError&) {
   return true;
@@ -206,6 +206,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
   if (earlier == Earlier::discard && is_of_another_job(path_, job)) ran_before_ = false;
+  if (earlier == Earlier::discard && ran_before_) discarded_ = read_ledger(path_).results;
   const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_, unlisted) : Resumes{};
   // New lines must not run on from a torn one.
   fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);

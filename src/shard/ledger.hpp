@@ -68,6 +68,8 @@ class Ledger {
   [[nodiscard]] const std::map<std::uint64_t, Json>& results() const { return results_; }
   // Whether it was there before, and not as another job's.
   [[nodiscard]] bool ran_before() const { return ran_before_; }
+  // The results that it then had, if it has discarded them.
+  [[nodiscard]] const std::map<std::uint64_t, Json>& discarded() const { return discarded_; }
   void record(std::uint64_t item, const Json& result);
   // Of an item that failed, and was then cut short. It is not run afresh, but its shard stays unfinished.
   void record_cut_short(std::uint64_t item, const Json& result);
@@ -81,6 +83,7 @@ class Ledger {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
   std::vector<std::uint64_t> pending_;
   std::map<std::uint64_t, Json> results_;
+  std::map<std::uint64_t, Json> discarded_;
 };
 
 struct Merged {

@@ -5,6 +5,7 @@
 #include "fleet/earlier_fleet.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
+#include "sim/bus_process.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
@@ -68,7 +69,10 @@ std::optional<fs::path> spoilt_on_the_way(const fs::path& run, const fs::path& e
   if (!was_dropped(extent.volume) && !begin_alike(newest, now_in(extent.volume), extent.bytes)) return newest;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(earlier_run)) {
     const fs::path name = entry.path().lexically_relative(earlier_run);
-    if (!entry.is_regular_file() || store::is_run_file(*name.begin()) || name == "pids.json") continue;
+    const bool only_grows = *name.begin() == "logs"
+                                ? name != "logs/states.txt" && (name != sim::kPlantLog || whole.gaps.empty())
+                                : !store::is_run_file(*name.begin()) && name != "pids.json";
+    if (!entry.is_regular_file() || !only_grows) continue;
     if (!begin_alike(entry, run / name, entry.file_size())) return entry;
   }
   return std::nullopt;

@@ -40,13 +40,15 @@ def test_a_fleet_counts_a_crash_that_a_wrapper_passes_on_late(make_pool, monkeyp
     assert "status 3" in str(summary_of(fleet.out)["program_failures"])
 
 
-@pytest.mark.parametrize("file", ["record.d/00000000.kr", "notes"])
+@pytest.mark.parametrize("file", ["record.d/00000000.kr", "notes", "logs/gauge.log"])
 def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_pool, monkeypatch, file):
     from_now = pooled_fleets.GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
     monkeypatch.setattr(pooled_fleets, "GAUGE", from_now)
     pool = make_pool()
     machine = pool.servers[0].start()
-    fleet = Fleet(pool, "--vehicles", 1, "--keep", 40)
+    fleet = Fleet(
+        pool, "--vehicles", 1, "--keep", 40, start="print('The gauge is warming up now.', flush=True)"
+    )
     fleet.slow.unlink()
     fleet.command.wait(0)
     (fleet.out / "vehicle-001/notes").write_text("The first flight went as planned.")

@@ -143,6 +143,24 @@ def test_a_program_that_later_does_without_a_file_has_not_passed(make_pool, tmp_
         assert "FAILED" not in command.output()
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        "os.path.exists('f') and (open('f').read(), os.rename('f', 'done'))",
+        "open('f', 'a').write('x'); open('f').read()",
+    ],
+    ids=["moves", "appends"],
+)
+def test_a_read_is_noticed_although_the_program_changes_the_file(make_pool, tmp_path, use):
+    pool = make_pool()
+    pool.servers[0].start()
+    (tmp_path / "f").write_text("orders")
+    fleet = Fleet(pool, "--vehicles", 1, tick="if self.ticks == 500: " + use)
+    fleet.slow.unlink()
+    fleet.command.wait(2)
+    assert "f, which has not travelled" in fleet.command.output()
+
+
 def test_a_program_finds_the_files_that_it_only_tests_for(make_pool, tmp_path):
     pool = make_pool()
     pool.servers[0].start()

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import sys
 
 import pytest
 from junitparser import JUnitXml
@@ -147,3 +148,38 @@ def test_a_campaign_keeps_a_check_that_failed_before_a_kill(kestrel, heater, env
     options = "--seeds 1 --duration 0.1 --no-random-faults --no-shrink --out out".split()
     kestrel("campaign", vehicle, *options, cwd=tmp_path, env=environment, status=1)
     assert list(summary_of(tmp_path / "out")["failures"]) == ["program/assertion"]
+
+
+@pytest.mark.parametrize("between", ["a shorter resume", "a move"])
+def test_a_shard_keeps_a_failure_through_a_resume_or_a_move(kestrel, heater, environment, tmp_path, between):
+    vehicle = heater("def on_view(self, view): self.node.check('FLAKY' not in os.environ, 'too hot')")
+    shard = "fleet", vehicle, "--vehicles", 1, "--shard", "1/1", "--out", tmp_path / "out", "--duration"
+    kestrel(*shard, 0.2, env=environment | {"FLAKY": "1"}, status=1)
+    if between == "a move":
+        (tmp_path / "out/vehicle-001").rename(tmp_path / "to study")
+    else:
+        kestrel(*shard, 0.1, "--resume", env=environment, status=1)
+    kestrel(*shard, 0.2, env=environment, status=1)
+    kestrel("merge", tmp_path / "out", status=1)
+
+
+def test_a_campaign_keeps_a_crash_that_came_before_another_nodes_kill(kestrel, heater, environment, tmp_path):
+    vehicle = heater(
+        """
+        def on_start(self): self.node.set_timer((90 if "victim" in sys.argv else 30) * kestrel.MS)
+        def on_timer(self):
+            if os.path.exists(mark := f"tried-{len(sys.argv)}"): return
+            open(mark, "w").close()
+            os.kill(os.getpid(), 9) if "victim" in sys.argv else 1 / 0
+        """
+    )
+    program = f'program = ["{sys.executable}", "{tmp_path}/heater.py"'
+    vehicle.write_text(
+        "bound = {crashes = 1}\nclasses = {control = 100}\n"
+        'stream = [{name = "level", sender = "a", class = "control", bytes = 4, period_ms = 50}]\n'
+        + "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in "abc")
+        + f'[[node]]\nname = "heater"\n{program}]\n[[node]]\nname = "victim"\n{program}, "victim"]\n'
+    )
+    options = "--seeds 1 --duration 0.2 --no-random-faults --no-shrink --out out".split()
+    kestrel("campaign", vehicle, *options, cwd=tmp_path, env=environment, status=1)
+    assert (tmp_path / "tried-2").exists() and "program/exception" in summary_of(tmp_path / "out")["failures"]
