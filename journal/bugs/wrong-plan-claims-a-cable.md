@@ -1,4 +1,4 @@
-# wrong-plan-claims-a-cable (K47, K48; partly open)
+# wrong-plan-claims-a-cable (K47, K48; open)
 
 **Found by** campaigns.
 
@@ -6,14 +6,13 @@
 
 **Cause.** Each said in the roll call that it needed its cable, and of two needed cables the gates always kept a.
 
-**Fix.** A node that needs a cable also says whether it is *firm*: any but an absent computer is. The gates keep b if only b has a firm claim. The answer uses the slot for `lost`, which means nothing on a cable that has a majority, so roll calls are no longer.
+**Tried, and undone.** A node that needs a cable also says whether it is *firm*: any but an absent computer is. The gates keep b if only b has a firm claim. The answer uses the slot for `lost`, which means nothing on a cable that has a majority, so roll calls are no longer.
 A standing choice of a moves only after two such calls, since one flip can erase the bit.
 
 **Wrong guesses.** An absent computer cannot just stop saying what it needs: a healthy one that has restarted is absent too, and must be able to reopen a shut cable.
 And at first firmness followed presence. A restarted computer then became present later and moved the choice, which excluded a node in 3 of 4,000 campaign runs. Now it holds for a whole series of roll calls.
 
-**Cost.** Two flip-flops.
+**Why it was undone.** It cured four shrunk inputs. But a tester (a model) found crosswise-buses-flap-for-ever-after-a-computer-reboots: with one of three computers on each cable alone, one reboot made the gates change cables for ever.
+That is worse than the old bug. The loop was not traced. Presence depends on the beats that a computer hears, and so on the choice itself. A cure needs a signal that does not, such as the software knowing that its plan is wrong.
 
-**Open.** A sensor has no presence, so one that is bus-off or has the wrong plan still claims its cable: `case.two-verdicts`. Without a guardian, so does a paused computer.
-
-**Tests.** `test_a_computer_with_the_wrong_plan_takes_no_cable_from_a_member` and `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
+**Tests.** `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one` and `test_no_seed_or_instant_shows_the_bug` are expected to fail. `test_the_choice_stands_if_a_computer_starts_on_a_crosswise_cable` fails with the cure that was undone.

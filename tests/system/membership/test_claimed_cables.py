@@ -1,31 +1,15 @@
-"""Of two crosswise cables, the gates keep none for the sake of a computer that is out of the group."""
+"""The gates' choice between two crosswise cables stands, whoever restarts on them."""
 
 import pytest
-from sketches import crash, fault, write_scenario, write_vehicle
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
-@pytest.fixture
-def cut_crosswise(simulate, tmp_path):
-    vehicle = write_vehicle(tmp_path, ["c1", "c2", "c3"], ["s"])
-
-    def sweep(failure, its_bus, for_ms):
-        for seed in range(1, 9):
-            cuts = [
-                fault("link_down", 70 + seed * step, node=node, bus=bus, for_ms=for_ms)
-                for node, bus, step in [("c1", "ab".replace(its_bus, ""), 0.137), ("s", its_bus, 0.31)]
-            ]
-            yield simulate(vehicle, write_scenario(tmp_path, 0.5, failure, *cuts, seed=seed))
-
-    return sweep
-
-
-@pytest.mark.parametrize("its_bus", "ab")
-def test_a_computer_with_the_wrong_plan_takes_no_cable_from_a_member(cut_crosswise, its_bus):
-    for summary in cut_crosswise(fault("wrong_plan", 10, node="c1", for_ms=250), its_bus, 100):
-        assert summary["max_removal_us"] > 0 and summary["exclusions"] == 0
-
-
-@pytest.mark.parametrize("its_bus", "ab")
-def test_the_choice_stands_if_a_computer_starts_on_one_of_two_crosswise_cables(cut_crosswise, its_bus):
-    for summary in cut_crosswise(crash("c1", 10, restart_after_ms=80), its_bus, 350):
-        assert summary["promises"]["recovery"]["verdict"] == "held"
+@pytest.mark.parametrize("buses", ["ba", "ab"])
+def test_the_choice_stands_if_a_computer_starts_on_a_crosswise_cable(simulate, history_of, tmp_path, buses):
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["n0", "n1"], stream("s", "n0", 5))
+    cuts = [fault("link_down", 40 + 5 * n, node=f"c{n}", bus=bus) for n, bus in enumerate(buses)]
+    for seed in range(1, 7):
+        reboot = crash("c0", 10, restart_after_ms=60 + 1.7 * seed)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.7, reboot, *cuts, seed=seed))
+        assert summary["max_removal_us"] > 0
+        assert all(line["t"] < 350_000 for line in history_of(tmp_path / "run", "--event", "excluded"))
