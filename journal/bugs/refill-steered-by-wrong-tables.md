@@ -23,4 +23,16 @@ A report stops no pages, so it can be sent to a holder that may be away. The tab
 
 **Cost.** Offers and reports have 29 bits. A new era's first snapshots wait up to 24 ms while more than f disks are lost.
 
-**Test.** `test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault`, `swaps-short-log`, and `Reports.*`.
+**Test.** `test_swaps_at_the_promised_pace_need_no_agreement_on_who_lacks_what`, each of whose cases lost data before; `swaps-short-log`; and `Reports.*`.
+
+**It is not closed.** 20 of 1,003 fresh plans still lose 1,283 messages. That is with the same day's changes to the gates and the core.
+Both counts use `paced.py`'s plans, with each swap within 1% of the instant at which the checker stops counting a disk as lost. The seeds differ: from 30000 before, and from 50000 after.
+`test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault` stays an expected failure. Those 20 were not traced, but earlier builds' were:
+
+- Computers that restart every 3 to 10 ms (9 of the 20). A life of u ms keeps only what came 5 ms before its end. The promise counts all of it, and two turns need 44% of the spare time, so lives under 9 ms leave too little.
+  That shows no design can work only where both new disks have such lives. It is not shown for any of these plans.
+- Short cuts beside slow software. A broken page costs about eight frames, because the parts after a gap are thrown away. Sending only the missing parts again was not tried.
+- All swaps within about 40 ms, beside a restart of the group. Rinses, hellos and lists take most of one turn.
+
+**Past the limit.** In `test_an_old_disk_is_refilled_although…` 3,740 entries of 101 bit times must pass in 2.38 s, which is 15.9% of the bus. That vehicle has 15% to spare before any rejoin,
+and nothing is scarce, so no data may yield. It can keep its data only if the group stops for a while.
