@@ -4,7 +4,6 @@ import tomllib
 
 import pytest
 from inputs import files_of
-from known import known_breach
 from sketches import fault, write_scenario
 
 
@@ -61,12 +60,8 @@ def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_ou
     assert play(name)["promises"]["membership"]["verdict"] == "held"
 
 
-@pytest.mark.known_failure(
-    "K37: both buses flicker", "no_silent_failure/needless-unknown", "order/needless-restart"
-)
 def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
-    with known_breach():
-        assert play("flickering-buses")["group_restarts"] == 0
+    assert play("flickering-buses")["group_restarts"] == 0
 
 
 @pytest.mark.parametrize("seed", [8, 7101])

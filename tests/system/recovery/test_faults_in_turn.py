@@ -1,9 +1,7 @@
 """Faults that follow each other must not cost a restart or an outcome long after the last of them."""
 
-import pytest
 from breaches import failures_in
 from inputs import files_of
-from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 UNKNOWN = "no_silent_failure/needless-unknown"
@@ -18,7 +16,6 @@ def test_babbles_pauses_and_cuts_in_turn_cause_no_later_restart(simulate, tmp_pa
         assert not failures_in(tmp_path / "run").keys() & {"order/needless-restart", UNKNOWN}
 
 
-@pytest.mark.known_failure("a sender asks about one era at a time, the oldest first", UNKNOWN)
 def test_outcomes_of_many_ended_eras_do_not_hold_up_those_of_the_present_one(simulate, tmp_path):
     """Each era must last long enough to admit the sender, but not for it to ask about the one before."""
     vehicle = write_vehicle(tmp_path, "abc", ["imu"], stream("rate", "imu", 1))
@@ -29,6 +26,5 @@ def test_outcomes_of_many_ended_eras_do_not_hold_up_those_of_the_present_one(sim
         cut = fault("link_down", calm_ms + 20, node="imu", for_ms=20)
         scenario = write_scenario(tmp_path, (calm_ms + 60) / 1000, *crashes, cut)
         restarts += simulate(vehicle, scenario, judged=False)["group_restarts"]
-        with known_breach():
-            assert UNKNOWN not in failures_in(tmp_path / "run")
+        assert UNKNOWN not in failures_in(tmp_path / "run")
     assert restarts >= 2 * ERAS
