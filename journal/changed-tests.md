@@ -495,3 +495,50 @@ Another reader (a model) ruled on the first four, from the diff. No fault's time
 | `test_fixed_slice_breaks_a_timed_promise…` | Seed 129 is cured, 156 is newly pinned, and 109 and 140 are `over_ceiling`. | Gentler, and it had no second reader. |
 | `test_the_readme_is_short` | It no longer counts the known issues. | No fault test. |
 | `stalled-leaders-4`, `swaps-new-disk-keeps-losing-its-links` | They passed until the last changes to the veto and the refill, and are now pinned: two needless `unknown`s, and one message 38 µs late. | Gentler, not traced, and without a second reader. |
+
+## A second reading of the later fixes for 0.7.0
+
+A model that made none of these changes read the diffs of `tests/` and `src/verify/` from f356a0b0 to 4607a1f1. It ran only what is marked "Run".
+Nine cases that passed are now expected failures, and none of those loses data. 41 went the other way, some by chance. Some cases share an input.
+The promises grant none of the breaches that are newly expected.
+
+| test | ruling |
+| --- | --- |
+| `test_last_copies_go_first…`, `test_an_old_and_an_empty_disk…`, "at the last moment, as the first computer flaps", `test_every_rejoin_is_in_time…[564]` | **Gentler.** They passed, and may now rejoin late. The first two are one run, held to 285 ms. The others have no ceiling, and the last may have a late removal too. |
+| `test_harsh_slice.py`, `harsh.stalled-leaders-8` and `-9` | **Gentler.** They passed, and now have needless `unknown`s or a needless restart. The slice's mark names seed 37, but allows any number in all 200 seeds. |
+| `aimed.slow-restart-turn-1` and `-2` | **Gentler.** They passed, and may take 66 ms for a removal. |
+| Five new `over_ceiling` marks, and one that grew | **Gentler: these are raised ceilings.** Kestrel-9's proof without faults goes from 2.6 to 4.6 ms, and `refill-holds-the-mends…` from 275 breaches to 373 and from 103 to 117 ms. `questions-starve-the-refill` goes from 435 breaches to 465, `never-on-three-disks` from 197 to 271 ms, and `…keeps-losing-its-links` from 2.2 to 2.3 ms. `…flaps-slowly` may have 44 breaches for 30, and three late rejoins for two. |
+| `test_paced_swaps.py` | **Gentler in two ways.** "Both buses keep dying" passes on other seeds, and a plan whose swap missed is skipped where it failed the test. Run: the old seeds, 5608 and 20084, no longer give a plan, so they are not shown to be cured. Three other old seeds must now lose nothing, which is stricter. |
+| `OtherPlan.OnlyOneOfTwoBusyGroups…` | **Gentler.** It is new, but its limit rose from five removal times to six after it failed. |
+| `case.mute-needs-a` | Slightly gentler: it is pinned for an exclusion, in place of a removal. Its fix was undone, and that fix's tests went with it. |
+| A sensor's flash | **Gentler:** 69,500 bytes for 68,000. It is a cost, and no fault test. |
+| `test_a_cut_cable_brings_no_life_signs_back…`, `Mustering.IgnoresACutCable…` | **Gentler:** one life-sign from each node, for none. No promise forbids that, and it cures a late removal. |
+| `test_a_joiner_is_not_starved…` | As strict. The old input need only fill 97% of the bus, but two new ones keep 98%. |
+| `tests/cured_bugs`, `wrong-plan-claims-a-cable` | As strict. The first had stopped looking at other checks, and the second was deleted. This reader proposed the mends. |
+| `other_plan_test.cpp` | Stricter on the whole. Its old rig was wrong to give stock adapters gates. **It now overlooks a second group that begins during the shutdown.** |
+| The rinse that a babble has reordered | Stricter. Faults, seeds and limit stay, with a second case. It sees a hold by identifiers, and no longer by a gap. |
+| `test_a_pause_in_a_long_burst…` | Stricter: 1 s for 2. Its floor, which only shows that the fault struck, fell with that. |
+| `test_a_guarded_babbler_that_repeats…`, `test_the_log_holds_only_views…`, `test_disks_without_names…`, `harsh.short-cuts-1` | Stricter. The marks allow less, and the sweeps include the old input. |
+| `refill_server_test.cpp`, the benches, five mutants | As strict: they follow the code. One assertion went with the ask that it tested. The mutants were not run. |
+| The pool's two tests of unsent files | As strict. The status is the same, and both old causes are still shown. |
+
+| what the checker newly allows | do the promises grant it? |
+| --- | --- |
+| A flatsat's `refilled` line makes a disk whole. | It is the product's own word. That is stricter for Durability, but **no evidence for a refill's time.** |
+| A refusal at the instant of `switch_off`, before the deadline, is not judged. | Yes, as for a crash. The node no longer runs. |
+| A gateway may write an inherited command that it did not hear the other write. Those are owed only at a plain crash, and it may wait longer before them. | The promises say nothing of gateways. **Gentler: a command that is written twice in that way passes `check`.** A known failure shows it. |
+| A real gateway's stall stops the clocks of `command-lost` and `reading-lost`, and covers frames that it reads just after. | **Gentler,** on the gateway's own word, and likewise not in the promises. |
+| A disk that was put back by hand is `old`. | Yes, if it was. It is inferred from what the disk lacks, so a bug that drops synced entries between two parts would earn it too. |
+| A bare stock history of 0.6.0 gets the estimate of a bus-off. | **No,** as before. A new history cannot get it. |
+| Disks that differ after a record broke off; missing lines on a flatsat | Still not granted, but narrower. What they excuse is now `not judged`. |
+
+These rows of the audit of 0.6.0 have changed. The others stand.
+
+| row | now |
+| --- | --- |
+| The rinse | Undone. |
+| `slow-restart` and `list-that-is-never-sent-turn-1` | **One of four, for two.** All three turns fail again. The list passes, with no traced cure. |
+| `…refills_in_time-4` | Not undone: its ceiling is still 460 ms. But it is under that again, and seed 1 is back under 31 ms. |
+| `swaps-new-disk-flaps-slowly` | Still over its ceiling, now by its counts and no longer by its times. |
+| Seven ceilings | `list-that-is-never-sent-turn-2` has gone. **Three are exceeded:** `seed-140`, `…fits_at_full_load`, and now `never-on-three-disks`. |
+| Refusals in slow swaps | Still not pinned. `test_slow_swaps_beside_only_urgent…` passes again. |
