@@ -1,6 +1,7 @@
 // Computers whose software was built for a vehicle with other nodes, so that even their beats have other
 // identifiers. The fault `wrong_plan` only adds a stream.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "deploy/deployment.hpp"
 #include "rehearsal.hpp"
@@ -162,6 +163,7 @@ TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
           "[[stream]]\nname = 's{0}'\nsender = 'n{0}'\nclass = 'control'\nbytes = 8\nperiod_ms = 40\n", node);
     return vehicle::parse_vehicle(text);
   };
+  int late = 0;
   for (const char* hardware : {"guardian = false", "adapter = 'stock', reaction_us = 1000"}) {
     for (int seed = 1; seed <= 20; ++seed) {
       const int nodes = 8 + seed % 3;
@@ -180,11 +182,14 @@ TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
       const Nanos one = std::max({last[0], last[1], last[2]});
       const Nanos other = std::max({last[4], last[5], last[6]});
       EXPECT_GT(std::min(one, other), 790ms) << "they did not both begin: " << hardware << ", " << seed;
-      const Nanos to_next_banner = 6 * job.vehicle.bound.removal;  // with time for the challenge
-      EXPECT_LT(std::min(one, other), 870ms + to_next_banner) << hardware << ", " << seed;
+      const Nanos next_banner = 870ms + 5 * job.vehicle.bound.removal;
+      late += std::min(one, other) < next_banner ? 0 : 1;
+      EXPECT_LT(std::min(one, other), next_banner + job.vehicle.bound.removal) << hardware << ", " << seed;
       EXPECT_GT(std::max(one, other), 1950ms) << hardware << ", " << seed;
     }
   }
+  // A known failure: on stock adapters the challenge can end after that.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.

@@ -29,8 +29,8 @@ def most_lost(root, binary, monkeypatch, tmp_path):
 
     def play(seeds):
         plans = [importlib.import_module("paced").draw((str(binary), seed)) for seed in seeds]
-        fitted = [plan for plan in plans if plan and not plan["missed"]]
-        assert fitted and all(plan["accepted"] and not plan["past"] for plan in fitted)
+        fitted = [plan for plan in plans if plan]
+        assert fitted and all(plan["accepted"] and not plan["past"] and not plan["missed"] for plan in fitted)
         return max(plan["lost"] for plan in fitted)
 
     return play
