@@ -542,3 +542,15 @@ These rows of the audit of 0.6.0 have changed. The others stand.
 | `swaps-new-disk-flaps-slowly` | Still over its ceiling, now by its counts and no longer by its times. |
 | Seven ceilings | `list-that-is-never-sent-turn-2` has gone. **Three are exceeded:** `seed-140`, `…fits_at_full_load`, and now `never-on-three-disks`. |
 | Refusals in slow swaps | Still not pinned. `test_slow_swaps_beside_only_urgent…` passes again. |
+
+### After that reading
+
+The lead developer (a model) made these changes. They had no second reader.
+
+| test | change |
+| --- | --- |
+| `OnlyOneOfTwoBusyGroups…` | Its limit is five removal times again, as a known failure. Six is its ceiling. |
+| `test_paced_swaps.py` | A swap that misses fails the test again. |
+| `test_harsh_slice.py`; `harsh.short-cuts-1`, `harsh.stalled-leaders-8`; `campaign.seed-109`, `campaign.seed-156` | They pass on the merged build, and have lost their marks. No cure was traced. |
+| `refill-from-a-busy-adapter` | It passed, and is a known failure: the refill is 2% late. Gentler. |
+| The mutant `an-absent-computer-is-taken-to-have-missed-nothing` | It survived, since the refill now reads `missed` in two places. It now spoils the one place that writes it. That is a coarser bug: nothing tests the reading in `each_need` alone. |
