@@ -19,6 +19,6 @@ CI then showed that the list was written by name, and so into a disk that had ju
 
 **Cost.** 12 bytes for each block, one unsynced write for each real sync, and up to 16 MiB read at each look at a disk. Another computer's segment of the same run is refused too, unless its label comes with it.
 
-**Left.** A label of 0.6.0 has no list. Where the record lacks a position, or the disk is on another machine, nothing can be compared.
+**Labels of 0.6.0** have no list: see [rig-takes-a-segment-of-0.6.0-from-another-run](rig-takes-a-segment-of-0.6.0-from-another-run.md).
 
 **Tests.** `test_copied_segments.py`.

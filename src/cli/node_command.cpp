@@ -73,14 +73,17 @@ class NodeCommand final : public Command {
     const std::string stock = store::stock_of(attachment.dir);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       try {
-        return link::greet_bus(attachment.bus,
-                               {.role = link::Role::launcher,
-                                .token = attachment.token,
-                                .names = names_,
-                                .text = stock,
-                                .wants_setup = true,
-                                .returning = returning},
-                               link::kNetworkPatience);
+        auto [channel, welcome] = link::greet_bus(attachment.bus,
+                                                  {.role = link::Role::launcher,
+                                                   .token = attachment.token,
+                                                   .names = names_,
+                                                   .text = stock,
+                                                   .wants_setup = true,
+                                                   .returning = returning},
+                                                  link::kNetworkPatience);
+        for (; !welcome.question.empty(); welcome = link::await_welcome(channel))
+          channel.send(store::answer_about(attachment.dir, welcome.question));
+        return {std::move(channel), std::move(welcome)};
       } catch (const link::LinkError& error) {
         // A token that has worked before is hardly what spoilt the handshake.
         const bool refused =

@@ -16,6 +16,7 @@ constexpr std::size_t kMostSilent = 256;
 constexpr std::chrono::seconds kGreetingPatience{10};
 // The text of the Hello that comes before the handshake, unless the peer has only the node key.
 constexpr const char* kHasToken = "token";
+constexpr const char* kSilent = "the bus does not answer";
 
 bool read_greeting(Client& client, const std::string& token, const std::string& node_key) {
   // Its time runs from when the bus first attends to it, since the handshake needs an answer.
@@ -128,9 +129,16 @@ void Acceptor::put_off_status(const std::string& why) {
   });
 }
 
+Welcome await_welcome(Channel& channel, std::chrono::milliseconds patience) {
+  const std::optional<Message> answer = channel.receive(patience);
+  if (!answer) throw Unreachable(kSilent);
+  Welcome welcome = decode_welcome(*answer);
+  if (!welcome.error.empty()) throw LinkError(welcome.error);
+  return welcome;
+}
+
 std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
                                       std::chrono::milliseconds patience) {
-  constexpr const char* kSilent = "the bus does not answer";
   Channel channel(connect_to(address), kLongestWelcome);
   if (address.starts_with(kTcpScheme)) {
     channel.send(encode(Hello{.text = is_node_key(hello.token) ? "" : kHasToken}));
@@ -138,10 +146,7 @@ std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& h
     if (!channel.await_handshake(patience)) throw Unreachable(kSilent);
   }
   channel.send(encode(hello));
-  const std::optional<Message> answer = channel.receive(patience);
-  if (!answer) throw Unreachable(kSilent);
-  Welcome welcome = decode_welcome(*answer);
-  if (!welcome.error.empty()) throw LinkError(welcome.error);
+  Welcome welcome = await_welcome(channel, patience);
   return {std::move(channel), std::move(welcome)};
 }
 

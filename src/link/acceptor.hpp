@@ -65,6 +65,8 @@ inline constexpr std::chrono::seconds kAnswerPatience{30};
 // knows the token. Throws LinkError if either turns the other away.
 std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
                                       std::chrono::milliseconds patience = Channel::kForever);
+// Its last step, which is repeated after each question.
+Welcome await_welcome(Channel& channel, std::chrono::milliseconds patience = Channel::kForever);
 // For a connection that is one question. Throws vehicle::InputError with the address and the cause.
 std::string ask(const std::string& address, const Hello& hello);
 

@@ -68,7 +68,10 @@ Hello decode_hello(Message message) {
 }
 
 std::string encode(const Welcome& welcome) {
-  json value{{"error", welcome.error}, {"text", welcome.text}, {"node_key", welcome.node_key}};
+  json value{{"error", welcome.error},
+             {"text", welcome.text},
+             {"node_key", welcome.node_key},
+             {"question", welcome.question}};
   if (const auto& setup = welcome.setup) {
     value["setup"] = {{"vehicle", vehicle::to_toml(setup->vehicle)},
                       {"protocol", setup->protocol},
@@ -80,7 +83,8 @@ std::string encode(const Welcome& welcome) {
 
 Welcome decode_welcome(Message message) {
   return parse(message, [](const json& value) {
-    Welcome welcome{value.at("error"), value.at("text"), {}, value.value("node_key", "")};
+    Welcome welcome{
+        value.at("error"), value.at("text"), {}, value.value("node_key", ""), value.value("question", "")};
     if (!value.contains("setup")) return welcome;
     const json& setup = value["setup"];
     welcome.setup = node::Setup{vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),

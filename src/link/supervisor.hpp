@@ -38,8 +38,11 @@ class Supervisor {
     NodeSet debugged = 0;  // these may take as long as they like
     // Called again and again while one node has held up the bus for a second or more.
     std::function<void(NodeId, WallClock::duration)> on_held;
-    // Before a launcher of these nodes is welcomed. Throws LinkError to turn it away.
-    std::function<void(const Client&, NodeSet)> on_launcher = [](const Client&, NodeSet) {};
+    // Before a launcher of these nodes is welcomed. Throws LinkError to turn it away. If it returns a
+    // question, it is called again with the answer.
+    std::function<std::string(const Client&, NodeSet, const std::string&)> on_launcher = [](const auto&...) {
+      return "";
+    };
     // Likewise for a computer that no launcher has started.
     std::function<void(const Client&, NodeId)> on_lone_computer = [](const Client&, NodeId) {};
   };
@@ -127,11 +130,14 @@ class Supervisor {
     [[nodiscard]] bool remote() const { return client.peer.pid == 0; }
     void tell(const Notice& notice);
   };
-  // A launcher that offers what another has. That may be its own connection from before a cut.
+  // A launcher that owes an answer, or offers what another has. That may be its own connection from before a
+  // cut.
   struct Applicant {
     Client client;
     NodeSet nodes = 0;
     Round since = 0;
+    bool asked = false;
+    std::string answer{};
   };
   // A node's latest process.
   struct Launch {

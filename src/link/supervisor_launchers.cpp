@@ -26,9 +26,15 @@ void Supervisor::seat_applicants() {
   });
 }
 
-// False while a rival has yet to show whether it is still there.
+// False while a rival has yet to show whether it is still there, or a question is open.
 bool Supervisor::seat_launcher(Applicant& applicant) {
   Client& client = applicant.client;
+  if (applicant.asked) {
+    const std::optional<Message> answer = client.channel.receive({});
+    if (!answer) return false;
+    applicant.answer.assign(reinterpret_cast<const char*>(answer->data()), answer->size());
+    applicant.asked = false;
+  }
   NodeSet nodes = applicant.nodes;
   bool stands_by = false;
   for (const Launcher& rival : launchers_) {
@@ -45,11 +51,15 @@ bool Supervisor::seat_launcher(Applicant& applicant) {
     throw LinkError(fmt::format("another launcher has {}, and starts it at a `kestrel inject BUS restart`",
                                 setup_.vehicle.nodes[std::countr_zero(taken)].name));
   }
-  options_.on_launcher(client, nodes);
+  client.channel.allow(kLongestReply);
+  if (std::string question = options_.on_launcher(client, nodes, applicant.answer); !question.empty()) {
+    client.channel.send(encode(Welcome{.question = std::move(question)}));
+    applicant.asked = true;
+    return false;
+  }
   Welcome answer = welcome(client.hello);
   if (client.channel.secured()) answer.node_key = acceptor_.node_key();
   client.channel.send(encode(answer));
-  client.channel.allow(kLongestReply);
   os::EventLoop::Watch watch = loop_.on_readable(client.channel.fd(), [this] { hear_launchers(); });
   // Starting a launcher is a request for its nodes. Its coming back by itself is not.
   news_.arrived |= client.hello.returning ? nodes & ~switched_off_ : nodes;

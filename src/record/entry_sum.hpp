@@ -17,6 +17,7 @@ struct EntrySum {
     plain += other.plain;
     weighted += other.weighted;
   }
+  constexpr bool operator==(const EntrySum&) const = default;
 
   KESTREL_SAVED(plain, weighted);
 };

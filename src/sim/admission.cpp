@@ -7,6 +7,7 @@
 
 #include "link/launcher.hpp"
 #include "provenance/provenance.hpp"
+#include "sim/disk_audit.hpp"
 #include "store/disk_marks.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -51,14 +52,6 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
           : "the changed vehicle would excuse a breach in its record; resume it with the one it had");
 }
 
-// Otherwise the run's own disks may differ from what some node delivered.
-bool has_one_order(const record::Reader& reader) {
-  verify::Checker checker(reader.info());
-  reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
-  const verify::Verdict verdict = checker.finish({});
-  return verdict[verify::Promise::agreement].breaches + verdict[verify::Promise::order].breaches == 0;
-}
-
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
@@ -82,7 +75,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (kinship == store::Kinship::blank) return;
     if (kinship == store::Kinship::unmarked) {
       parts.add(disk, info.vehicle);
-    } else if (store::has_bare_labels(disk) && has_one_order(reader)) {
+    } else if (store::has_bare_labels(disk) && one_order_of(reader)) {
       parts.add_for_entries(disk, info.vehicle);
     }
     const store::Reach reach = store::reach_of(disk);

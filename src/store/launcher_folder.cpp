@@ -12,11 +12,17 @@
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 
+namespace kestrel::record {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EntrySum, plain, weighted)
+}  // namespace kestrel::record
+
 namespace kestrel::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last, retained_from, date_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, reach, ends)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, reach, ends, unproven)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Piece, first, end, sum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskQuestion, logs, cuts)
 
 namespace {
 
@@ -118,11 +124,9 @@ void sort_disks(const fs::path& folder, NodeSet computers) {
   });
 }
 
-}  // namespace
-
-std::string stock_of(const fs::path& folder) {
-  auto stock = nlohmann::json::object();
-  if (folder.empty()) return stock.dump();
+// With the log of each that is not blank. The first of a log and a name is the one that would be used.
+void for_each_disk_in(const fs::path& folder, const auto& visit) {
+  if (folder.empty()) return;
   std::vector<fs::path> places = shelves_offered(folder);
   places.insert(places.begin(), folder);
   for (const fs::path& place : places) {
@@ -130,20 +134,28 @@ std::string stock_of(const fs::path& folder) {
     for (const fs::path& home : {place, place / kSpareDisks}) {
       for (const fs::path& disk : disks_in(home)) {
         try {
-          const record::Lineage served = proven_lineage_of(disk);
-          const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk)).highest;
-          const std::string log = log_of(place, disk);
-          if (is_blank(disk)) continue;
-          stock[log].emplace(
-              disk.filename().string(),
-              StockedDisk{highest ? *highest + 1 : 0, served.size(), served.empty() ? "" : served.back(),
-                          reach_of(disk), served.empty() ? ends_of(disk) : std::vector<Stretch>()});
+          if (!is_blank(disk)) visit(disk, log_of(place, disk));
         } catch (const std::runtime_error&) {
           continue;  // adopt_disks() says why, if it is this run's
         }
       }
     }
   }
+}
+
+}  // namespace
+
+std::string stock_of(const fs::path& folder) {
+  auto stock = nlohmann::json::object();
+  for_each_disk_in(folder, [&](const fs::path& disk, const std::string& log) {
+    const record::Lineage served = proven_lineage_of(disk);
+    const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk)).highest;
+    stock[log].emplace(
+        disk.filename().string(),
+        StockedDisk{highest ? *highest + 1 : 0, served.size(), served.empty() ? "" : served.back(),
+                    reach_of(disk), served.empty() ? ends_of(disk) : std::vector<Stretch>(),
+                    served.empty() || has_bare_labels(disk)});
+  });
   return stock.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -170,6 +182,26 @@ std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::st
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
+}
+
+std::string to_text(const DiskQuestion& question) { return nlohmann::json(question).dump(); }
+
+std::string answer_about(const fs::path& folder, const std::string& question) {
+  auto asked = nlohmann::json::parse(question).get<DiskQuestion>();
+  std::map<NodeId, std::vector<Piece>> answer;
+  for_each_disk_in(folder, [&](const fs::path& disk, const std::string& log) {
+    for (const auto& [computer, wanted] : asked.logs) {
+      const bool is_it = log == wanted && disk.filename() == disk::disk_folder({}, computer).filename();
+      if (is_it && !answer.contains(computer)) answer[computer] = pieces_on(disk, asked.cuts);
+    }
+  });
+  return nlohmann::json(answer).dump();
+}
+
+std::vector<Piece> find_in_answer(const std::string& answer, NodeId computer) try {
+  return nlohmann::json::parse(answer).get<std::map<NodeId, std::vector<Piece>>>().at(computer);
+} catch (const std::exception&) {
+  throw link::LinkError("its answer lacks a disk that it has offered");
 }
 
 std::string to_text(const record::Lineage& lineage) { return nlohmann::json(lineage).dump(); }

@@ -19,6 +19,7 @@ struct StockedDisk {
   std::string last_part;
   Reach reach;
   std::vector<Stretch> ends;  // if it is unmarked: the first and the last that have messages
+  bool unproven = false;      // it is unmarked, or its labels list no blocks
 
   [[nodiscard]] std::optional<record::Position> highest() const;
   // The `eras` learn from it.
@@ -28,6 +29,16 @@ struct StockedDisk {
 // What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".
 std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::string& log, NodeId computer);
+
+// Before its welcome, the bus may ask for the pieces on some computers' disks.
+struct DiskQuestion {
+  std::map<NodeId, std::string> logs;  // under which the stock has each
+  std::set<record::Position> cuts{};
+};
+std::string to_text(const DiskQuestion& question);
+std::string answer_about(const std::filesystem::path& folder, const std::string& question);
+// Throws link::LinkError if it has none of that computer.
+std::vector<Piece> find_in_answer(const std::string& answer, NodeId computer);
 
 // For the bus's welcome.
 std::string to_text(const record::Lineage& lineage);

@@ -51,6 +51,17 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
   return stretches;
 }
 
+std::vector<Piece> pieces_on(const std::filesystem::path& disk, const std::set<record::Position>& cuts) {
+  std::vector<Piece> pieces;
+  disk::AgreedLog log({disk::file_medium(disk)});
+  while (const std::optional<disk::LoggedEntry> logged = log.next()) {
+    if (pieces.empty() || pieces.back().end != logged->position || cuts.contains(logged->position))
+      pieces.push_back({logged->position, logged->position});
+    pieces.back().append(verify::recorded(logged->entry));
+  }
+  return pieces;
+}
+
 Reach reach_of(const std::filesystem::path& disk) {
   const disk::DiskLog log(disk::file_medium(disk), {.read_only = true, .trusts_catalogues = true});
   Reach reach{.retained_from = log.retained_from(), .date_s = log.date().count()};

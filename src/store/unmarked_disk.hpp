@@ -23,6 +23,22 @@ struct Stretch {
 
 std::vector<Stretch> stretches_on(const std::filesystem::path& disk);
 
+// Entries at consecutive positions.
+struct Piece {
+  record::Position first = 0;
+  record::Position end = 0;
+  record::EntrySum sum{};
+
+  void append(const record::HistoryEntry& entry) {
+    sum.add(end, entry.hash_at(end));
+    ++end;
+  }
+  bool operator==(const Piece&) const = default;
+};
+
+// All that can be read of a disk. No piece reaches across a cut.
+std::vector<Piece> pieces_on(const std::filesystem::path& disk, const std::set<record::Position>& cuts);
+
 // How far a disk's messages go. Unlike its stretches, that is known without reading it all.
 struct Reach {
   std::size_t streams = 0;  // one more than the highest

@@ -103,6 +103,13 @@ void BlockDigests::forget(Position first, Position end) {
   held_.erase(held_.lower_bound(first), held_.lower_bound(end));
 }
 
+std::set<Position> BlockDigests::cuts() const {
+  std::set<Position> cuts;
+  for (const auto& [first, end] : held_) cuts.insert({first, end});
+  for (const auto& [start, sum] : sums_) cuts.insert({start, span_of(start + span_)});
+  return cuts;
+}
+
 std::optional<BlockDigests::Discrepancy> BlockDigests::compare(Position first, Position end,
                                                                const record::EntrySum& sum) const {
   if (!holds(first) || std::prev(held_.upper_bound(first))->second < end) return std::nullopt;

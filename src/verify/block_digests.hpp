@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "record/events.hpp"
 
@@ -34,6 +35,8 @@ class BlockDigests {
     return next != held_.begin() && position < std::prev(next)->second;
   }
   [[nodiscard]] bool begins_span(record::Position position) const { return span_of(position) == position; }
+  // Between two of these it holds nothing, or can compare all that lies there.
+  [[nodiscard]] std::set<record::Position> cuts() const;
   // How the entries that have that sum differ. Nothing if that is not known, as for a part of a span.
   [[nodiscard]] std::optional<Discrepancy> compare(record::Position first, record::Position end,
                                                    const record::EntrySum& sum) const;

@@ -121,6 +121,8 @@ const Verdict& Checker::own_verdict() const {
 
 const BlockDigests& Checker::accepted() const { return readings_.front()->accepted(); }
 
+const BlockDigests& Checker::delivered() const { return readings_.front()->delivered(); }
+
 // What a crash or a kill has cost a disk is not known until its computer starts again.
 bool Checker::has_gone_back(NodeId node, record::Position end) const {
   const Reading& any = *readings_.front();

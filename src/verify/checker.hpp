@@ -53,6 +53,8 @@ class Checker final : public record::Observer {
   [[nodiscard]] const Verdict& own_verdict() const;
   // What has been accepted at each position. The protocol must keep a log.
   [[nodiscard]] const BlockDigests& accepted() const;
+  // Likewise what has been delivered, once it has finished without a log.
+  [[nodiscard]] const BlockDigests& delivered() const;
   // At the end of a part: whether a disk whose entries end there can only be an older copy of that
   // computer's.
   [[nodiscard]] bool has_gone_back(NodeId node, record::Position end) const;

@@ -209,6 +209,8 @@ Durability& Reading::durability() const { return dynamic_cast<AgreedOrder&>(*del
 
 const BlockDigests& Reading::accepted() const { return durability().accepted(); }
 
+const BlockDigests& Reading::delivered() const { return durability().delivered(); }
+
 void Reading::on_attempts(std::span<const record::Attempt> attempts) {
   context_.load.add(attempts);
   context_.situation.on_attempts(attempts);

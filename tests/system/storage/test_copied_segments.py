@@ -5,7 +5,7 @@ import shutil
 import pytest
 from running import Running, eventually
 from runs import json_lines
-from stored import files_in, forge_entry
+from stored import RIGS, files_in, forge_entry, gather, spread
 
 SEGMENT = "disks/node-00/00000000.klog"
 QUICK = ["--in-process", "--duration", 0.4]
@@ -13,6 +13,12 @@ OTHERS = {
     "another seed": ["--seed", 7],
     "the same until a fault": ["--inject", '{kind="crash", node="imu", at_ms=300}'],
 }
+
+
+def bare_labels(folder):
+    """As 0.6.0 wrote them."""
+    for label in folder.rglob("0*.lineage"):
+        label.write_bytes(label.read_bytes().splitlines(keepends=True)[0])
 
 
 @pytest.mark.parametrize("other", OTHERS)
@@ -35,8 +41,7 @@ def test_a_resume_refuses_and_names_another_runs_segment(kestrel, six, tmp_path,
 def test_labels_that_list_no_blocks_have_the_disk_held_against_the_record(kestrel, six, tmp_path, copied):
     run = tmp_path / "run"
     kestrel("run", six, *QUICK, "--out", run)
-    for label in run.glob("disks/*/0*.lineage"):  # as 0.6.0 wrote them
-        label.write_bytes(label.read_bytes().splitlines(keepends=True)[0])
+    bare_labels(run)
     if copied:
         forge_entry(run / SEGMENT)
     kestrel("run", six, *QUICK, "--resume", "--out", run, status=2 if copied else 0)
@@ -45,8 +50,7 @@ def test_labels_that_list_no_blocks_have_the_disk_held_against_the_record(kestre
 @pytest.mark.parametrize("copied", [False, True])
 def test_where_the_record_is_dropped_such_disks_are_held_against_each_other(kestrel, six, tmp_path, copied):
     kestrel("run", six, "--in-process", "--duration", 6, "--keep", 1, "--out", tmp_path)
-    for label in tmp_path.glob("disks/*/0*.lineage"):
-        label.write_bytes(label.read_bytes().splitlines(keepends=True)[0])
+    bare_labels(tmp_path)
     if copied:
         forge_entry(tmp_path / SEGMENT)
     said = kestrel("run", six, *QUICK, "--resume", "--out", tmp_path, status=2 if copied else 0).stderr
@@ -100,3 +104,41 @@ def test_a_segment_that_a_copy_went_on_with_is_refused_with_its_label_too(
     before = files_in(run)
     assert "disks/node-00" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
     assert files_in(run) == before
+
+
+def move_to_rigs(home):
+    bare_labels(home / "run")
+    for rig, disk in zip(RIGS, sorted(home.glob("run/disks/node-*"))):
+        shutil.move(disk, home / rig / "disks" / disk.name)
+
+
+# The checker still has each entry of a short run, but only sums of a longer one's.
+@pytest.mark.parametrize("ours_s, theirs_s", [(0.4, 0.4), (0.4, 1), (20, 20), (20, 0.4)])
+@pytest.mark.parametrize("keep", [[], ["--keep", 1]])
+def test_a_rigs_segment_of_another_run_is_refused_although_its_label_lists_no_blocks(
+    kestrel, binary, six, tmp_path, ours_s, theirs_s, keep
+):
+    fly = "run", six, "--in-process", "--duration"
+    kestrel(*fly, ours_s, *keep, "--out", tmp_path / "run")
+    kestrel(*fly, theirs_s, *OTHERS["the same until a fault"], "--out", tmp_path / "other")
+    move_to_rigs(tmp_path)
+    shutil.copy(tmp_path / "other" / SEGMENT, tmp_path / "rig-1" / SEGMENT)
+    before = files_in(tmp_path / "run"), files_in(tmp_path / "rig-1")
+    assert "fc-a's disk" in spread(binary, six, tmp_path, "--resume", status=2)
+    assert (files_in(tmp_path / "run"), files_in(tmp_path / "rig-1")) == before
+    gather(tmp_path)
+    shutil.rmtree(tmp_path / "run/disks/node-00")
+    assert "fc-a's disk differs" in spread(binary, six, tmp_path, "--resume", status=2)
+    shutil.rmtree(tmp_path / "rig-1/disks")
+    spread(binary, six, tmp_path, "--resume")
+
+
+@pytest.mark.parametrize("keep", [[], ["--keep", 1]])
+def test_a_rigs_own_old_disk_with_such_labels_is_resumed(kestrel, binary, six, tmp_path, keep):
+    crash = '{kind="crash", node="fc-a", at_ms=400}'
+    kestrel("run", six, "--in-process", "--duration", 20, *keep, "--inject", crash, "--out", tmp_path / "run")
+    move_to_rigs(tmp_path)
+    if keep:
+        assert "copy the other computers' disks" in spread(binary, six, tmp_path, "--resume", status=2)
+        gather(tmp_path)
+    spread(binary, six, tmp_path, "--resume")

@@ -1,0 +1,100 @@
+#include "sim/disk_audit.hpp"
+
+#include <fmt/format.h>
+
+#include "store/disk_marks.hpp"
+#include "verify/checker.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using record::Position;
+using store::Piece;
+
+// Sums up the same pieces from a record's deliveries.
+class RecordedPieces final : public record::Observer {
+ public:
+  explicit RecordedPieces(const std::vector<Piece>& pieces) {
+    for (const Piece& piece : pieces) so_far_.emplace(piece.end, Piece{piece.first, piece.first});
+  }
+
+  void on_delivery(const record::Delivery& delivery) override {
+    for (Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
+      const auto piece = so_far_.upper_bound(position);
+      if (piece != so_far_.end() && piece->second.end == position) piece->second.append(entry);
+      ++position;
+    }
+  }
+  // It ends sooner if the record lacks an entry.
+  [[nodiscard]] const Piece& like(const Piece& piece) const { return so_far_.at(piece.end); }
+
+ private:
+  std::map<Position, Piece> so_far_;  // by where each is to end
+};
+
+}  // namespace
+
+std::optional<verify::BlockDigests> one_order_of(const record::Reader& reader) {
+  verify::Checker checker(reader.info());
+  reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
+  const verify::Verdict verdict = checker.finish({});
+  if (verdict[verify::Promise::agreement].breaches + verdict[verify::Promise::order].breaches != 0 ||
+      !verify::keeps_log(reader.info().protocol))
+    return std::nullopt;
+  return checker.delivered();
+}
+
+DiskAudit::DiskAudit(std::filesystem::path run)
+    : run_(std::move(run)), delivered_(one_order_of(record::Reader(run_)).value_or(verify::BlockDigests())) {}
+
+std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& pieces) const {
+  const record::Reader reader(run_);
+  const vehicle::Vehicle& vehicle = reader.info().vehicle;
+  const auto differs = [&](const Piece& piece, std::string_view from) {
+    return fmt::format(
+        "{}'s disk differs from {} between positions {} and {}, so there is a segment of another run; move "
+        "its "
+        "disk away, and that computer is refilled from the others",
+        vehicle.nodes[computer].name, from, piece.first, piece.end - 1);
+  };
+
+  // The checker has one sum for each span, which says nothing of a part of it.
+  std::vector<Piece> parts;
+  for (const Piece& piece : pieces) {
+    const auto changed = delivered_.compare(piece.first, piece.end, piece.sum);
+    if (changed && changed->count != 0) return differs(piece, "the record");
+    if (!changed && delivered_.holds(piece.first)) parts.push_back(piece);
+  }
+  if (parts.empty()) return {};
+  RecordedPieces recorded(parts);
+  reader.replay(recorded, {.attempts = false});
+  std::erase_if(parts, [&](const Piece& part) { return recorded.like(part) == part; });
+  if (parts.empty()) return {};
+  std::set<Position> ends;
+  for (const Piece& part : parts) {
+    if (recorded.like(part).end == part.end) return differs(part, "the record");
+    ends.insert({part.first, part.end});
+  }
+
+  // What --keep has dropped is left only on the other disks.
+  std::set<Position> confirmed;
+  NodeSet ungathered = vehicle.computers() & ~only(computer);
+  for (NodeId other = 0; other < kMaxNodes; ++other) {
+    const std::filesystem::path copy = disk::disk_folder(run_, other);
+    if (!contains(ungathered, other) || !exists(copy)) continue;
+    ungathered &= ~only(other);
+    for (const Piece& piece : store::pieces_on(copy, ends)) {
+      const auto part = std::ranges::find(parts, piece.first, &Piece::first);
+      if (part == parts.end() || part->end != piece.end) continue;
+      if (*part != piece) return differs(piece, copy.string());
+      confirmed.insert(piece.first);
+    }
+  }
+  if (ungathered == 0 || confirmed.size() == parts.size()) return {};
+  return fmt::format(
+      "{}'s disk is of 0.6.0 or earlier and incomplete, and --keep has dropped what would show it to be this "
+      "run's; copy the other computers' disks into {} first, or move that one away",
+      vehicle.nodes[computer].name, (run_ / "disks").string());
+}
+
+}  // namespace kestrel::sim
