@@ -9,8 +9,9 @@ constexpr Nanos kLookEvery = std::chrono::microseconds(500);
 }  // namespace
 
 LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-                       const Disk& disk, SegmentSockets& segments, LifeRecord& record)
+                       const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop)
     : socket_(interface, hardware.rejoin_time() / 2),
+      stop_(stop),
       jitter_(hardware.jitter),
       reaction_(hardware.reaction),
       pause_(pause),

@@ -25,7 +25,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
  public:
   // To be kept from running for `pause` or more counts as one.
   LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-             const Disk& disk, SegmentSockets& segments, LifeRecord& record);
+             const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop);
 
   [[nodiscard]] can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos until) override;
@@ -47,7 +47,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   bool sleep(Nanos now, Nanos until);
 
   socketcan::Socket socket_;
-  StopSignal stop_;
+  const StopSignal& stop_;
   Nanos jitter_;
   Nanos reaction_;
   Nanos pause_;

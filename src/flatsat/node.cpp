@@ -65,10 +65,8 @@ void require_segments(const Placement& placement, const vehicle::Vehicle& vehicl
   }
 }
 
-std::optional<can::Frame> await_frame(socketcan::Socket& socket, const core::Plan& plan, auto is_wanted) {
-  constexpr int kBeats = 4;
-  for (const Nanos until = socketcan::steady_now() + kBeats * plan.timing.beat;
-       socketcan::steady_now() < until;) {
+std::optional<can::Frame> await_frame(socketcan::Socket& socket, Nanos patience, auto is_wanted) {
+  for (const Nanos until = socketcan::steady_now() + patience; socketcan::steady_now() < until;) {
     pollfd file{socket.fd(), POLLIN, 0};
     ::poll(&file, 1, 1);
     const std::optional<can::Event> event = socket.read();
@@ -78,18 +76,24 @@ std::optional<can::Frame> await_frame(socketcan::Socket& socket, const core::Pla
 }
 
 bool hears_a_group(const socketcan::Interface& interface, const core::Plan& plan) {
+  constexpr int kBeats = 4;
   socketcan::Socket socket(interface);
   const auto is_beat = [&](const can::Frame& frame) { return plan.use_of(frame).kind == core::Kind::beat; };
-  return await_frame(socket, plan, is_beat).has_value();
+  return await_frame(socket, kBeats * plan.timing.beat, is_beat).has_value();
 }
 
-bool hears_another_run(const socketcan::Interface& interface, const core::Plan& plan, RunName own) {
+// It waits for computers that were started together with this node, and asks again at their first beat.
+bool hears_own_run(const socketcan::Interface& interface, const core::Plan& plan, RunName own) {
+  constexpr Nanos kPatience = std::chrono::seconds(1);
   socketcan::Socket socket(interface);
   if (own == kNoRun || !socket.write(RunRoll::question(plan))) return false;
-  const auto answer = await_frame(socket, plan, [&](const can::Frame& frame) {
+  bool asked_again = false;
+  const auto answer = await_frame(socket, kPatience, [&](const can::Frame& frame) {
+    if (!asked_again && plan.use_of(frame).kind == core::Kind::beat)
+      asked_again = socket.write(RunRoll::question(plan));
     return RunRoll::is_call(plan, frame) && RunRoll::run_in(frame) != kNoRun;
   });
-  return answer && !may_be_one_run(RunRoll::run_in(*answer), own);
+  return answer && may_be_one_run(RunRoll::run_in(*answer), own);
 }
 
 // A clock that starts ahead of the group's stands still. So the saved time must be this run's,
@@ -97,8 +101,8 @@ bool hears_another_run(const socketcan::Interface& interface, const core::Plan& 
 std::optional<Nanos> battery_offset(const LifeRecord& record, const Disk& disk,
                                     const socketcan::Interface& interface, const core::Plan& plan) {
   if (!disk.log) {
-    const bool stale = record.battery_offset() && hears_another_run(interface, plan, record.run());
-    return stale ? std::nullopt : record.battery_offset();
+    const bool holds = record.battery_offset() && hears_own_run(interface, plan, record.run());
+    return holds ? record.battery_offset() : std::nullopt;
   }
   if (record.battery_offset() && !disk::is_empty(*disk.medium)) return record.battery_offset();
   const std::optional<Nanos> guess =
@@ -202,11 +206,12 @@ void run(const Placement& placement, node::Application& application) {
   OwnDisk own(plan, self, placement.folder);
   LifeRecord record(folder, vehicle, self);
   const Disk disk = open_disk(own, vehicle, self, record);
+  const StopSignal stop_signal;
   const std::optional<Nanos> offset = battery_offset(record, disk, interface, plan);
   // Last, so that no frames pile up in the socket while the disk is read.
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);
-  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record);
+  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record, stop_signal);
   const node::Gateways gateways(vehicle, self, segments, application);
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),

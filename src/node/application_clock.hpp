@@ -39,6 +39,11 @@ class ApplicationClock {
   [[nodiscard]] protocol::VehicleTime read(Nanos now) const;
   // What the application is told. It waits at a timer's time until that has fired, unless a leap passes it.
   [[nodiscard]] Nanos shown(Nanos now) const;
+  // Of that. kNever while it stands still above the group's time.
+  [[nodiscard]] Nanos error(Nanos now) const {
+    const protocol::VehicleTime time = read(now);
+    return time.now + std::max(leeway_, kRounding) < floor_ ? kNever : time.error;
+  }
 
   void set_timer(Nanos now, Nanos at);
   // At due() or later. It says which callback that calls for.

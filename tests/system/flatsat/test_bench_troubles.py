@@ -7,7 +7,6 @@ from functools import partial
 
 import pytest
 from benches import ON_X86, ONE_GATEWAY, VEHICLE, run_on_bench
-from known import known_breach
 
 pytestmark = ON_X86
 
@@ -206,8 +205,21 @@ def test_a_sensor_with_an_earlier_runs_folder_takes_the_new_runs_time(bench):
     assert submits_in_a_new_run(bench, "dir=new; start $computers; sleep 1; dir=run; start gw") > 30
 
 
-@pytest.mark.known_failure("nobody can tell it the run's name as it starts, and its clock never steps back")
-def test_so_does_one_that_starts_before_the_new_runs_computers(bench):
-    submits = submits_in_a_new_run(bench, "start gw; sleep 0.5; dir=new; start $computers")
-    with known_breach():
-        assert submits > 30
+@pytest.mark.parametrize("lead_s", [0.5, 2])
+def test_so_does_one_that_starts_before_the_new_runs_computers(bench, lead_s):
+    assert submits_in_a_new_run(bench, f"start gw; sleep {lead_s}; dir=new; start $computers") > 30
+
+
+def test_a_clock_that_stands_still_above_the_groups_time_has_no_bound(bench):
+    program = """import kestrel
+class Watch(kestrel.Application):
+    def on_deliver(self, message):
+        print(self.node.now_ns, self.node.clock_error_ns, file=open("clocks", "a"))
+kestrel.run(Watch())"""
+    vehicle = VEHICLE.replace('{name = "gw"}', '{name = "gw", program = ["python3", "/in/program.py"]}')
+    script = """start $all; until [ -s clocks ]; do sleep 0.1; done; sleep 3; stop KILL $computers
+        mv clocks before; dir=new; start $computers; sleep 1.5; stop KILL $all"""
+    out = bench(script, vehicle, program)
+    assert "None" not in (out / "before").read_text().splitlines()[-1]
+    (held,) = set((out / "clocks").read_text().splitlines()[-20:])
+    assert held.endswith("None")
