@@ -101,6 +101,8 @@ struct StreamShape {
 struct Stored {
   std::string text;
   std::uint64_t sequence = 0;
+
+  bool operator==(const Stored&) const = default;
 };
 
 struct Backlog {

@@ -31,10 +31,15 @@ os::FileLock claim_folder(const fs::path& folder) {
   if (!fs::exists(mark) && !fs::is_empty(folder))
     throw InputError(fmt::format("{} holds other files; choose a new or empty folder", folder.string()));
   os::FileLock lock(mark);
-  if (!lock.try_lock(os::Sharing::alone))
-    throw InputError(
-        fmt::format("another `kestrel pool join` is using {}; give each its own --dir", folder.string()));
-  return lock;
+  if (lock.try_lock(os::Sharing::alone)) return lock;
+  // The worker of one that was killed outlives it by a moment.
+  fmt::print(stderr, "waiting for {} to come free\n", folder.string());
+  for (auto waited = 0ms; waited < 10s; waited += 50ms) {
+    std::this_thread::sleep_for(50ms);
+    if (lock.try_lock(os::Sharing::alone)) return lock;
+  }
+  throw InputError(
+      fmt::format("another `kestrel pool join` is using {}; give each its own --dir", folder.string()));
 }
 
 int run_worker(const Settings& settings, const Credentials& credentials, const WorkerOptions& options,

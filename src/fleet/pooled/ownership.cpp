@@ -26,14 +26,10 @@ bool Ownership::poll(bool may_take_over) {
   const bool taking_over = !owner_ && may_take_over && ((vacant_ && !stands_back_) || lapsed);
   if (asked_ >= wanted_since_ && Clock::now() < asked_ + (taking_over ? 100ms : kRenewalPeriod)) return false;
   asked_ = Clock::now();
-  std::optional<pool::Stored> to_write;
-  if (owner_ || taking_over) to_write = {pool::text_of(Deed{id_, horizon_, ended_}), sequence_};
-  if (!to_write && owes_a_failure()) {
-    Deed mended = deed_;
-    mended.checkpoint.failure = failure_;
-    to_write = {pool::text_of(mended), sequence_};
-  }
-  findings_ = std::async(std::launch::async, &Ownership::consult, this, to_write, taking_over);
+  std::optional<Deed> claim;
+  if (owner_ || taking_over) claim = {id_, horizon_, ended_};
+  findings_ = std::async(std::launch::async, &Ownership::consult, this,
+                         Errand{last_seen_, claim, taking_over, failure_});
   return false;
 }
 
@@ -57,14 +53,24 @@ bool Ownership::is_sure() const {
   return owner_ && Clock::now() < renewed_ + (kRenewalsMissed - 1) * kRenewalPeriod;
 }
 
-Ownership::Findings Ownership::consult(const std::optional<pool::Stored>& to_write, bool taking_over) {
+Ownership::Findings Ownership::consult(const Errand& errand) {
   Findings found;
-  found.landed = taking_over && store_.has_result(job_, item_);
-  const auto sequence =
-      to_write && !found.landed ? store_.replace_note(job_, deed_note(item_), *to_write) : std::nullopt;
-  found.written = sequence.has_value();
-  found.deed =
-      to_write && sequence ? pool::Stored{to_write->text, *sequence} : store_.note(job_, deed_note(item_));
+  found.landed = errand.taking_over && store_.has_result(job_, item_);
+  found.deed = store_.note(job_, deed_note(item_));
+  const auto write = [&](const Deed& deed) {
+    const std::string text = pool::text_of(deed);
+    const auto sequence = store_.replace_note(job_, deed_note(item_), {text, found.deed.sequence});
+    if (sequence) found.deed = {text, *sequence};
+    return sequence.has_value();
+  };
+  // The text is compared too, since servers that start empty use the same sequence numbers again.
+  if (errand.claim && !found.landed && found.deed == errand.last_seen) {
+    found.written = write(*errand.claim);
+  } else if (std::optional<Deed> held = pool::parse_as<Deed>(found.deed.text);
+             held && held->checkpoint.failure.empty() && !errand.failure.empty()) {
+    held->checkpoint.failure = errand.failure;
+    write(*held);
+  }
   found.journal = pool::parse_as<Journal>(store_.note(job_, journal_note(item_)).text).value_or(Journal{});
   return found;
 }
@@ -72,8 +78,7 @@ Ownership::Findings Ownership::consult(const std::optional<pool::Stored>& to_wri
 void Ownership::take_in(const Findings& found, bool may_take_over) {
   learn(found.journal);
   landed_ = found.landed;
-  times_unchanged_ =
-      std::exchange(sequence_, found.deed.sequence) == found.deed.sequence ? times_unchanged_ + 1 : 0;
+  times_unchanged_ = std::exchange(last_seen_, found.deed) == found.deed ? times_unchanged_ + 1 : 0;
   const std::optional<Deed> deed = pool::parse_as<Deed>(found.deed.text);
   // If the engine has forgotten it, its owner gets the usual time to write it again.
   if (deed) deed_ = *deed;

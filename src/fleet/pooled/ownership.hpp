@@ -42,7 +42,7 @@ class Ownership {
   }
   // It knows of one that the stored deed lacks.
   [[nodiscard]] bool owes_a_failure() const {
-    return sequence_ != 0 && deed_.checkpoint.failure.empty() && !failure_.empty();
+    return last_seen_.sequence != 0 && deed_.checkpoint.failure.empty() && !failure_.empty();
   }
   [[nodiscard]] bool has_landed_elsewhere() const { return landed_; }
   [[nodiscard]] const Checkpoint& horizon() const { return horizon_; }
@@ -50,13 +50,19 @@ class Ownership {
   [[nodiscard]] const Journal& journal() const { return journal_; }
 
  private:
+  struct Errand {
+    pool::Stored last_seen;
+    std::optional<Deed> claim;  // to write, if that is still there
+    bool taking_over = false;
+    std::string failure;  // to add otherwise
+  };
   struct Findings {
     bool written = false;
     bool landed = false;
     pool::Stored deed;
     Journal journal;
   };
-  Findings consult(const std::optional<pool::Stored>& to_write, bool taking_over);
+  Findings consult(const Errand& errand);
   void take_in(const Findings& found, bool may_take_over);
 
   pool::Store store_;
@@ -73,7 +79,7 @@ class Ownership {
   Checkpoint horizon_;   // the deed's, or what its owner will write next
   std::string failure_;  // that any deed has had, or was to have
   Journal journal_;
-  std::uint64_t sequence_ = 0;
+  pool::Stored last_seen_;  // the deed, or its absence
   int times_unchanged_ = 0;
   pool::Clock::time_point asked_;
   pool::Clock::time_point renewed_;

@@ -145,3 +145,14 @@ def test_a_copy_that_a_late_fetch_has_left_blocks_no_resume(make_pool, six, tmp_
     for left in "so-far/vehicle-001", "vehicle-001.so-far":
         shutil.copytree(tmp_path / "out/vehicle-001", tmp_path / "out/pool" / left)
     pool.submit(*fleet, "--resume").wait(0)
+
+
+def test_a_machine_joins_again_while_its_killed_worker_still_holds_the_folder(make_pool):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine()
+    machine.folder.mkdir()
+    with open(machine.folder / ".kestrel-pool", "w") as dying_worker:
+        fcntl.flock(dying_worker, fcntl.LOCK_EX)
+        machine.start().join.says("to come free")
+    machine.join.says("joined")

@@ -317,6 +317,7 @@ def test_a_vehicle_that_misses_a_file_which_was_not_sent_is_not_blamed(make_pool
     fleet = Fleet(
         pool, "--vehicles", 1, payload="open('gain table', 'rb').read() if self.ticks > 500 else bytes(4)"
     )
+    fleet.slow.unlink()
     fleet.command.wait(2)
     assert f"LOST: a program reads {tmp_path}/gain table" in fleet.command.output()
     assert "FAILED" not in fleet.command.output()
