@@ -16,7 +16,7 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | K76: a failure is shrunk on one core | No breach: it costs only time. | `test_failures_are_shrunk_while_seeds_are_still_running` |
 | K77: a shutdown's SIGTERM | Fixed. | `test_a_program_that_exits_when_it_is_told_to_is_replayed` |
 | K77: another processor computes otherwise | No breach: the vehicle is `LOST`, and never passed. | `test_a_vehicle_that_cannot_be_replayed_is_lost_and_has_not_passed` |
-| K77: leases beside hundreds of vehicles | Not measured. A lapsed lease costs no flight and no try. 256 paced vehicles on four shared cores had not flown 40 s after 200 s, and we did not find out why. | `test_tasks_that_go_round_beside_their_flights_use_up_no_tries` |
+| K77: leases beside hundreds of vehicles | Ruled out by one trial: 200 paced vehicles of two nodes flew 30 s on two workers, and each kept its first owner. A lapsed lease costs no flight and no try. An earlier trial of 256 vehicles on four shared cores had not flown 40 s after 200 s, probably for want of cores. | `test_tasks_that_go_round_beside_their_flights_use_up_no_tries` |
 | K78: a dead bus hides a failure; a kill splits a run | Fixed. | `test_status_and_merge_name_the_failure_of_a_vehicle_whose_bus_died`, `test_a_move_that_is_killed_at_any_step_is_undone_by_the_next_command` |
 | Lead: expiry drops notes and results | Fixed. | `test_nothing_of_a_flying_job_expires_and_its_worker_posts_it_again` |
 | Lead: each folder on a dead worker blocks for 15 s | Fixed: all are asked for at once. No test times it. | `test_the_flight_of_a_lost_vehicle_is_kept_for_when_its_machine_returns` |

@@ -18,6 +18,8 @@
 
 **Still open.** With all the rules, 37 further rounds ended within 58 s. One more had not ended after over three minutes, when we stopped the trial, and no server had emptied itself. We did not trace it, and no test shows it.
 
+In 285 later rounds we waited for as long as it took. All ended, 14 after over a minute and the slowest after 328 s. That one followed only a cut and a kill, in a pool that had lost disks in earlier rounds. So what is left seems to be a slow recovery, and no standstill for good.
+
 **Cost.** Each server asks every server for its state once a second.
 
 **Test.** `test_a_server_that_alone_has_kept_its_disk_joins_the_others_again` makes the first ending. The others are races inside the engine, and only random faults reach them.

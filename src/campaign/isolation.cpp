@@ -74,8 +74,7 @@ void set_limit(decltype(RLIMIT_CPU) resource, rlim_t value) {
 }
 
 bool was_killed_from_outside(int status) {
-  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
+  return WIFSIGNALED(status) && std::ranges::count(os::kSignalsFromOutside, WTERMSIG(status)) != 0;
 }
 
 }  // namespace

@@ -56,6 +56,9 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     return std::string();
   };
   options.on_verdict = [&](verify::Verdict verdict) {
+    for (const record::ProgramFailure& failure : verdict.program_failures) {
+      if (failure.is_kill()) disturbed_at = std::min(disturbed_at, failure.at);
+    }
     // Another try would hide it.
     const auto came_first = [&](const record::ProgramFailure& failure) {
       const bool is_check = failure.cause == "assertion" || failure.cause == "state";

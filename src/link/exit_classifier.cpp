@@ -3,20 +3,21 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
+#include "os/child.hpp"
 
 namespace kestrel::link {
 namespace {
 
 constexpr int kShellSignalBase = 128;
 
-// What an operator sends, as against what a program brings on itself. A wrapper script passes it on as a
-// status.
+// A wrapper script passes the signal on as a status.
 bool ended_from_outside(int status, bool wrapped) {
   if (!WIFSIGNALED(status) && !wrapped) return false;
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - kShellSignalBase;
-  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+  return std::ranges::count(os::kSignalsFromOutside, signal) != 0;
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // A forked process. It outlives neither this object nor this process.
 #pragma once
 
+#include <array>
+#include <csignal>
 #include <functional>
 #include <optional>
 #include <string>
@@ -11,6 +13,9 @@ namespace kestrel::os {
 
 // Kills this process if `parent` is not its parent, or once that ends.
 void die_with_parent(pid_t parent);
+
+// What an operator sends, as against what a program brings on itself.
+inline constexpr std::array kSignalsFromOutside{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT};
 
 class Child {
  public:

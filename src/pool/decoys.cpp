@@ -57,9 +57,10 @@ std::vector<std::string> unsent_files(const Job& job) {
 
 Decoys::Decoys(const Workplace& place) : place_(place), uses_(kReads | IN_MODIFY), reads_(kReads) {}
 
-void Decoys::lay(const std::vector<std::string>& unsent) {
+void Decoys::lay(const Job& job) {
+  for (const auto& [name, file] : job.on_path) folders_on_path_.insert(fs::path(file).parent_path());
   lay_one(kStrangersFile);
-  for (const std::string& file : unsent) lay_one(file);
+  for (const std::string& file : job.unsent) lay_one(file);
 }
 
 fs::path Decoys::decoy_of(const std::string& file) const {
@@ -70,7 +71,9 @@ void Decoys::lay_one(const std::string& file) {
   const fs::path decoy = decoy_of(file);
   std::error_code in_the_way;
   fs::create_directories(decoy.parent_path(), in_the_way);
-  const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  // To run one reads it too. On the PATH, it would hide the worker's own program of that name.
+  const mode_t mode = folders_on_path_.contains(fs::path(file).parent_path()) ? S_IRUSR | S_IWUSR : S_IRWXU;
+  const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!made) return;
   os::checked(static_cast<int>(::write(made.get(), kBlank.data(), kBlank.size())), decoy.c_str());
   for (Watch* watch : {&uses_, &reads_}) watch->add(file, decoy);

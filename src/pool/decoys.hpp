@@ -14,7 +14,7 @@ class Decoys {
   explicit Decoys(const Workplace& place);
 
   // Wherever there is no file yet.
-  void lay(const std::vector<std::string>& unsent);
+  void lay(const Job& job);
   // The submitter's files whose decoys have been read since the last call, unless they were replaced first.
   std::vector<std::string> take_reads();
 
@@ -37,6 +37,7 @@ class Decoys {
   void lay_one(const std::string& file);
 
   const Workplace& place_;
+  std::set<std::filesystem::path> folders_on_path_;
   Watch uses_;
   Watch reads_;  // which also shows one after an append
 };

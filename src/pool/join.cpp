@@ -95,8 +95,9 @@ int join(const Settings& settings, const JoinOptions& options) {
   for (Clock::time_point next_start; !leaving; std::this_thread::sleep_for(100ms)) {
     if (worker.has_ended()) {
       const int status = worker.wait();
-      if (WIFEXITED(status)) return WEXITSTATUS(status);
-      fmt::print(stderr, "the worker died ({}); starting another\n", ::strsignal(WTERMSIG(status)));
+      if (WIFEXITED(status) && WEXITSTATUS(status) != 0) return WEXITSTATUS(status);
+      fmt::print(stderr, "the worker died ({}); starting another\n",
+                 WIFEXITED(status) ? "it was told to stop" : ::strsignal(WTERMSIG(status)));
       worker = start_worker();
     }
     // A server that has met a full disk stores nothing more until it is started again.

@@ -48,6 +48,8 @@ struct ProgramFailure {
 
   // One sentence, which names the node.
   [[nodiscard]] std::string text() const;
+  // By a signal that one process sends another. A run blames its plant even for those.
+  [[nodiscard]] bool is_kill() const;
 
   KESTREL_SAVED(at, node, life, cause, error);
 };

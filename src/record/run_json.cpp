@@ -4,6 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <cstring>
+#include "os/child.hpp"
 #include "record/columns.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -13,6 +16,12 @@ using nlohmann::json;
 
 std::string ProgramFailure::text() const {
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
+}
+
+bool ProgramFailure::is_kill() const {
+  return cause == "signal" && std::ranges::any_of(os::kSignalsFromOutside, [&](int signal) {
+           return error.starts_with(::strsignal(signal));
+         });
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Input, role, file, sha256)

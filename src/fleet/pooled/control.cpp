@@ -387,7 +387,7 @@ fs::path Control::fetch_so_far(std::uint64_t item) {
   // The record may have one that the deed does not have yet.
   copies_of(item);
   for (const record::ProgramFailure& failure : info.program_failures) {
-    if (!is_kill(failure.cause, failure.error)) save_failure(item, "PROGRAM FAILED: " + failure.text());
+    if (!failure.is_kill()) save_failure(item, "PROGRAM FAILED: " + failure.text());
   }
   fs::create_directories(copy.parent_path());
   fs::remove_all(copy);

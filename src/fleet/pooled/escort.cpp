@@ -2,9 +2,6 @@
 
 #include <xxhash.h>
 
-#include <csignal>
-#include <cstring>
-
 #include "sim/console.hpp"
 #include "sim/interrupt.hpp"
 #include "vehicle/scenario_file.hpp"
@@ -13,12 +10,6 @@ namespace kestrel::fleet::pooled {
 
 using namespace std::chrono_literals;
 using pool::Clock;
-
-bool is_kill(std::string_view cause, std::string_view error) {
-  return cause == "signal" &&
-         std::ranges::any_of(std::array{SIGKILL, SIGTERM, SIGINT, SIGHUP},
-                             [&](int signal) { return error.starts_with(::strsignal(signal)); });
-}
 
 void Escort::tap(const record::Attempt& attempt) {
   const std::array<std::int64_t, 2> head{attempt.start.count(), attempt.frame.id};
@@ -144,7 +135,7 @@ bool Escort::may_be_disturbed(const sim::Simulation& simulation) {
   const std::size_t failures = simulation.count_program_failures();
   if (!bears_disturbance_ && std::exchange(program_failures_seen_, failures) != failures) {
     for (const record::ProgramFailure& failure : simulation.program_failures()) {
-      if (is_kill(failure.cause, failure.error)) give_up(News::Setback::disturbed);
+      if (failure.is_kill()) give_up(News::Setback::disturbed);
     }
   }
   const std::vector<sim::Intrusion>& intrusions = simulation.intrusions();

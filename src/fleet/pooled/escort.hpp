@@ -28,9 +28,6 @@ struct News {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer, last_visit_ns)
 
-// Whether a program's failure is a signal that one process sends another. A plant is blamed even for those.
-bool is_kill(std::string_view cause, std::string_view error);
-
 class Escort {
  public:
   // Unless it `bears_disturbance`, a node or plant that is killed or stopped from outside is a setback.

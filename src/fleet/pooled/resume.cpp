@@ -2,10 +2,12 @@
 
 #include <fstream>
 
+#include "disk/agreed_log.hpp"
 #include "fleet/earlier_fleet.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
 #include "sim/bus_process.hpp"
+#include "store/disk_marks.hpp"
 #include "store/earlier_runs.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
@@ -50,6 +52,19 @@ bool begin_alike(const fs::path& one, const fs::path& other, std::uintmax_t byte
   return true;
 }
 
+// Apart from what a retention limit has dropped.
+bool has_all_of(disk::AgreedLog log, disk::AgreedLog earlier_log) {
+  std::optional<disk::LoggedEntry> kept = log.next();
+  while (const std::optional<disk::LoggedEntry> earlier = earlier_log.next()) {
+    if (earlier->position < log.retained_from()) continue;
+    while (kept && kept->position < earlier->position) kept = log.next();
+    if (!kept || kept->position != earlier->position || kept->entry.stream != earlier->entry.stream ||
+        !std::ranges::equal(kept->entry.bytes(), earlier->entry.bytes()))
+      return false;
+  }
+  return true;
+}
+
 // A file of the earlier run that a resume only adds to, or leaves alone, and that has not come back so.
 std::optional<fs::path> spoilt_on_the_way(const fs::path& run, const fs::path& earlier_run) {
   const record::Outline whole = record::Reader(run).outline();
@@ -75,6 +90,9 @@ std::optional<fs::path> spoilt_on_the_way(const fs::path& run, const fs::path& e
     if (!entry.is_regular_file() || !only_grows) continue;
     if (!begin_alike(entry, run / name, entry.file_size())) return entry;
   }
+  if (!has_all_of(disk::AgreedLog(store::own_disks(run, whole.lineage)),
+                  disk::AgreedLog(store::own_disks(earlier_run, earlier.info().lineage))))
+    return earlier_run / "disks";
   return std::nullopt;
 }
 

@@ -5,6 +5,7 @@ import json
 import os
 import select
 import shutil
+import signal
 from pathlib import Path
 
 import pooled_fleets
@@ -40,8 +41,7 @@ def test_a_fleet_counts_a_crash_that_a_wrapper_passes_on_late(make_pool, monkeyp
     assert "status 3" in str(summary_of(fleet.out)["program_failures"])
 
 
-@pytest.mark.parametrize("file", ["record.d/00000000.kr", "notes", "logs/gauge.log"])
-def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_pool, monkeypatch, file):
+def fleet_to_resume(make_pool, monkeypatch):
     from_now = pooled_fleets.GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
     monkeypatch.setattr(pooled_fleets, "GAUGE", from_now)
     pool = make_pool()
@@ -52,16 +52,28 @@ def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_po
     fleet.slow.unlink()
     fleet.command.wait(0)
     (fleet.out / "vehicle-001/notes").write_text("The first flight went as planned.")
-    sound = (fleet.out / "vehicle-001" / file).read_bytes()
+    return fleet, machine
+
+
+def start_resume(fleet, machine):
+    """Gives its command, and the worker's folder in which the vehicle now crawls."""
     fleet.slow.touch()
-    resume = pool.submit(*fleet.arguments, "--resume", name="resume")
+    resume = fleet.pool.submit(*fleet.arguments, "--resume", name="resume")
 
     def flights():
         folders = (pids.parent for pids in machine.folder.glob("jobs/*/scratch/*/pids.json"))
         return [folder for folder in folders if (folder / "notes").exists()]
 
     fleet.await_roll(lambda vehicle: vehicle["state"] == "running")
-    (flights()[0] / file).write_bytes(sound[:20] + bytes([sound[20] ^ 1]) + sound[21:])
+    return resume, eventually(flights, "its folder")[0]
+
+
+@pytest.mark.parametrize("file", ["record.d/00000000.kr", "notes", "logs/gauge.log"])
+def test_a_resume_keeps_the_earlier_run_if_a_worker_has_damaged_its_copy(make_pool, monkeypatch, file):
+    fleet, machine = fleet_to_resume(make_pool, monkeypatch)
+    sound = (fleet.out / "vehicle-001" / file).read_bytes()
+    resume, flight = start_resume(fleet, machine)
+    (flight / file).write_bytes(sound[:20] + bytes([sound[20] ^ 1]) + sound[21:])
     fleet.slow.unlink()
     resume.wait(0)
     assert (fleet.out / "earlier/001/vehicle-001" / file).read_bytes() == sound
@@ -156,3 +168,40 @@ def test_a_machine_joins_again_while_its_killed_worker_still_holds_the_folder(ma
         fcntl.flock(dying_worker, fcntl.LOCK_EX)
         machine.start().join.says("to come free")
     machine.join.says("joined")
+
+
+def test_a_resume_keeps_the_earlier_run_if_a_worker_has_lost_some_of_its_log(make_pool, monkeypatch):
+    fleet, machine = fleet_to_resume(make_pool, monkeypatch)
+    log = fleet.pool.kestrel("log", fleet.out / "vehicle-001").stdout
+    resume, flight = start_resume(fleet, machine)
+    machine.pause()
+    segments = [file for file in flight.glob("disks/*/0*") if file.suffix != ".lineage"]
+    for segment in segments:
+        segment.write_bytes(bytes(segment.stat().st_size))
+    machine.resume()
+    fleet.slow.unlink()
+    resume.wait(1)
+    assert "disks has not come back" in resume.output()
+    assert log and fleet.pool.kestrel("log", fleet.out / "earlier/001/vehicle-001").stdout == log
+
+
+@pytest.mark.parametrize("name", ["SIGKILL", "SIGTERM", "SIGQUIT"])
+def test_a_campaign_repeats_a_seed_whose_plant_was_killed(make_pool, name):
+    pool = make_pool()
+    pool.servers[0].start()
+    rig = Rig(pool, 4)
+    number = int(signal.Signals[name])
+    fatal = f"import signal; {number} == 9 or signal.signal({number}, signal.SIG_DFL)"
+    rig.have(2, f"(signs / f'do-{{seed}}').unlink(); {fatal}; os.kill(os.getpid(), {number})")
+    rig.expect_one_machines_results(rig.submit())
+    assert len(rig.machines_of(2)) == 2
+
+
+def test_a_machine_stays_in_the_pool_if_only_its_worker_is_told_to_stop(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    (first,) = eventually(lambda: pool.status()["machines"], "its worker")
+    (worker,) = (pid for pid in machine.join.family() if Path(f"/proc/{pid}/comm").read_text() == "worker\n")
+    os.kill(worker, signal.SIGTERM)
+    machine.join.says("starting another")
+    eventually(lambda: any(one["id"] != first["id"] for one in pool.status()["machines"]), "another worker")

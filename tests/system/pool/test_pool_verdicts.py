@@ -148,8 +148,10 @@ def test_a_program_that_later_does_without_a_file_has_not_passed(make_pool, tmp_
     [
         "os.path.exists('f') and (open('f').read(), os.rename('f', 'done'))",
         "open('f', 'a').write('x'); open('f').read()",
+        "os.path.exists('copy') or pathlib.Path('copy').write_text(open('f').read())",
+        "__import__('subprocess').run('./f')",
     ],
-    ids=["moves", "appends"],
+    ids=["moves", "appends", "caches", "runs"],
 )
 def test_a_read_is_noticed_although_the_program_changes_the_file(make_pool, tmp_path, use):
     pool = make_pool()
