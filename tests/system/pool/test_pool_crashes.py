@@ -205,3 +205,22 @@ def test_a_machine_stays_in_the_pool_if_only_its_worker_is_told_to_stop(make_poo
     os.kill(worker, signal.SIGTERM)
     machine.join.says("starting another")
     eventually(lambda: any(one["id"] != first["id"] for one in pool.status()["machines"]), "another worker")
+
+
+@pytest.mark.parametrize("payload, status", [("bytes(4)", 0), ("os.urandom(4)", 2)])
+def test_a_vehicle_whose_worker_loses_a_volume_of_its_record_is_replayed(make_pool, payload, status):
+    pool = make_pool()
+    pool.servers[0].start()
+    (cleaner := pool.folder / "cleaner").touch()
+    volume = "os.environ['KESTREL_DIR'] + '/record.d/00000000.kr'"
+    cleans = (
+        f"if self.ticks == 7900 and os.path.exists('{cleaner}'): os.remove({volume}); os.remove('{cleaner}')"
+    )
+    fleet = Fleet(pool, "--vehicles", 1, "--keep", 40, payload=payload, tick=cleans)
+    fleet.slow.unlink()
+    fleet.command.wait(status)
+    assert not cleaner.exists() and "so it is replayed" in fleet.command.output()
+    if status == 0:
+        assert pool.kestrel("check", fleet.out / "vehicle-001").returncode == 0
+    else:
+        assert "salvaged" in pool.kestrel("pool", "fetch", fleet.out, "--vehicle", 1).stdout

@@ -229,6 +229,7 @@ def test_a_missing_file_excuses_no_broken_promise(make_pool, tmp_path, line, los
     wipe = 'kind = "power_cycle", at_ms = 900, for_ms = 10, disk = "empty", nodes = ["a", "b", "c"]'
     (tmp_path / "wipe.toml").write_text(f"fault = [{{{wipe}}}]")
     fleet = Fleet(pool, "wipe.toml", "--vehicles", 1, tick=f"self.ticks == 500 and {line}")
+    fleet.slow.unlink()
     fleet.command.wait(1)
     summary = summary_of(fleet.out)
     if lost:
