@@ -38,6 +38,13 @@ void keep_failed(Line& line, const std::string& failure) {
   line.troubles.push_back("earlier " + failure);
 }
 
+bool reaches_further(const fs::path& run, const fs::path& other) try {
+  const record::Extent theirs = record::Reader(other).extent();
+  return !theirs.finished && record::Reader(run).extent().to > theirs.to;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 void share_journal(pool::Store store, const std::string& job, std::uint64_t item, const Journal& journal) {
@@ -388,6 +395,11 @@ fs::path Control::fetch_so_far(std::uint64_t item) {
   copies_of(item);
   for (const record::ProgramFailure& failure : info.program_failures) {
     if (!failure.is_kill()) save_failure(item, "PROGRAM FAILED: " + failure.text());
+  }
+  // The earlier copy may be all that is left of the flight, until a replay has caught up.
+  if (reaches_further(copy, draft)) {
+    fs::remove_all(draft);
+    return copy;
   }
   fs::create_directories(copy.parent_path());
   fs::remove_all(copy);

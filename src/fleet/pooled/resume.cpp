@@ -128,8 +128,14 @@ std::map<std::uint64_t, fs::path> runs_to_resume(const fs::path& folder) {
 
 void refuse_resume_while_on_pool(const fs::path& folder) {
   std::string cause = "some of its vehicles are on the pool; `kestrel pool fetch` brings them";
-  if (const std::string earlier = read_charter(folder).earlier; !earlier.empty())
-    cause += fmt::format(", and {} has the fleet from before its last resume", (folder / earlier).string());
+  const Charter charter = read_charter(folder);
+  for (std::uint64_t item = 0; item < charter.vehicles; ++item) {
+    if (const auto landing = read_logbook(folder, item).landing; landing && !landing->lost.empty())
+      cause = folder_name(item) + " was lost on the pool";
+  }
+  if (!charter.earlier.empty())
+    cause += fmt::format(", and {} has the fleet from before its last resume",
+                         (folder / charter.earlier).string());
   sim::refuse_resume(folder, cause);
 }
 

@@ -224,3 +224,25 @@ def test_a_vehicle_whose_worker_loses_a_volume_of_its_record_is_replayed(make_po
         assert pool.kestrel("check", fleet.out / "vehicle-001").returncode == 0
     else:
         assert "salvaged" in pool.kestrel("pool", "fetch", fleet.out, "--vehicle", 1).stdout
+
+
+def test_a_fetch_during_a_replay_keeps_an_earlier_copy_that_reaches_further(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine, crawl = pool.add_machine().start(), tmp_path / "crawl"
+    fleet = Fleet(
+        pool, "--vehicles", 1, tick=f"if self.ticks > 300 and os.path.exists('{crawl}'): time.sleep(1)"
+    )
+
+    def fetched_history():
+        fetch = pool.kestrel("pool", "fetch", fleet.out, "--vehicle", 1)
+        assert fetch.returncode == 0, fetch.stderr
+        return pool.kestrel("history", fetch.stdout.strip()).stdout
+
+    fleet.await_roll(is_flying)
+    before = fetched_history()
+    machine.die()
+    crawl.touch()
+    machine.start()
+    fleet.await_roll(lambda vehicle: 0.2 < vehicle["time_s"] < 0.7)
+    assert before and fetched_history() == before

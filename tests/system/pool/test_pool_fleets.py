@@ -168,6 +168,8 @@ def test_a_vehicle_that_cannot_be_replayed_is_lost_and_has_not_passed(make_pool)
     assert "vehicle-001: LOST: its replay gave another history" in fleet.command.output()
     assert (summary_of(fleet.out)["missing"], summary_of(fleet.out)["finished"]) == (["vehicle-001"], 0)
     assert "<error" in (pool.folder / "fleet.xml").read_text()
+    resume = pool.kestrel("fleet", "vehicle.toml", "--vehicles", 1, "--resume", "--out", fleet.out)
+    assert resume.returncode == 2 and "vehicle-001 was lost" in resume.stderr
 
 
 def test_such_a_vehicle_is_lost_even_if_the_pool_forgets_how_far_it_had_come(make_pool):
