@@ -11,31 +11,42 @@
 namespace kestrel::link {
 namespace {
 
+struct Letter {
+  Attachment attachment;
+  std::string node;
+  std::vector<LateState> states;
+};
+
 // Never freed, since it is read at exit.
-std::vector<LateState>& late_states() {
-  static auto* const kStates = new std::vector<LateState>;
-  return *kStates;
+Letter& letter() {
+  static auto* const kLetter = new Letter;
+  return *kLetter;
 }
 
 }  // namespace
 
+void address_late_states(const Attachment& attachment, const std::string& node) {
+  letter().attachment = attachment;
+  letter().node = node;
+}
+
 void note_late_state(std::string_view name, node::Position position, std::span<const std::byte> state) {
-  late_states().emplace_back(name.substr(0, sizeof node::Claim::text), position,
-                             node::digest_of_state(state));
+  letter().states.emplace_back(name.substr(0, sizeof node::Claim::text), position,
+                               node::digest_of_state(state));
 }
 
 void send_late_states() try {
   // In JSON, a byte of a name can take six.
   constexpr std::size_t kMostInAHello = kLongestHello / (8 * sizeof node::Claim::text);
-  const Attachment attachment = Attachment::from_environment();
+  const Attachment& attachment = letter().attachment;
   if (attachment.bus.empty()) return;  // a flatsat compares no states
-  const std::vector<LateState> states = std::exchange(late_states(), {});
+  const std::vector<LateState> states = std::exchange(letter().states, {});
   for (std::span rest = states; !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), kMostInAHello));
     rest = rest.subspan(some.size());
     greet_bus(attachment.bus, {.role = Role::states,
                                .token = attachment.token,
-                               .names = {Attachment::node_in_environment()},
+                               .names = {letter().node},
                                .states = {some.begin(), some.end()}});
   }
 } catch (const std::exception& error) {

@@ -10,6 +10,10 @@
 
 namespace kestrel::link {
 
+struct Attachment;
+
+// At its start, since it may change its environment later.
+void address_late_states(const Attachment& attachment, const std::string& node);
 void note_late_state(std::string_view name, node::Position position, std::span<const std::byte> state);
 // As the program finishes or exits. It has failed if the bus cannot be reached.
 void send_late_states();

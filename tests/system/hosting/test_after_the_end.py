@@ -22,6 +22,7 @@ IN_C = """
 #define _POSIX_C_SOURCE 200809L
 #include <kestrel.h>
 #include <stdlib.h>
+#include <sys/resource.h>
 int main(void) {
   struct kestrel_event event;
   kestrel_start(NULL);
@@ -33,6 +34,8 @@ int main(void) {
   }
   if (getenv("ABRUPT") != NULL) _Exit(kestrel_finish());
   if (getenv("NO_BUS") != NULL) setenv("KESTREL_BUS", ".", 1);
+  if (getenv("FORGETFUL") != NULL) unsetenv("KESTREL_BUS");
+  if (getenv("NO_SOCKET") != NULL) setrlimit(RLIMIT_NOFILE, &(struct rlimit){0, 0});
   return 0;
 }
 """
@@ -83,7 +86,15 @@ def test_a_c_programs_last_states_are_compared(binary, fly, tmp_path, transport)
     assert '"total" at position 999 is not the same' in error
 
 
-@pytest.mark.parametrize("way, words", [("ABRUPT", "is not the same"), ("NO_BUS", "were not compared")])
+@pytest.mark.parametrize(
+    "way, words",
+    [
+        ("ABRUPT", "is not the same"),
+        ("NO_BUS", "is not the same"),
+        ("FORGETFUL", "is not the same"),
+        ("NO_SOCKET", "were not compared"),
+    ],
+)
 def test_last_states_are_never_dropped_in_silence(binary, fly, tmp_path, way, words):
     (tmp_path / "node.c").write_text(IN_C)
     compile_c(binary, tmp_path / "node.c", tmp_path / "node")
