@@ -28,4 +28,13 @@ class BadSectors final : public Medium {
   Range bad{};
 };
 
+// All of its newest segment.
+inline std::shared_ptr<Medium> unreadable(const std::shared_ptr<Medium>& sound) {
+  auto medium = std::make_shared<BadSectors>();
+  medium->sound = sound;
+  medium->bad_segment = sound->segments().back();
+  medium->bad = {0, ~Position{0}};
+  return medium;
+}
+
 }  // namespace kestrel::disk

@@ -51,6 +51,7 @@ class Station final : can::Controllers, Listener {
   [[nodiscard]] Status status() const { return stack_ ? stack_->status() : Status{}; }
 
   bool syncs_hang = false;
+  bool reads_fail = false;  // from its next start on
   disk::DiskFault disk_fault = disk::DiskFault::none;
   std::vector<Entry> messages;  // that were delivered
   int accepts = 0;
