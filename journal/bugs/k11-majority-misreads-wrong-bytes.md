@@ -51,3 +51,17 @@ they still filled the slots of 48 nodes, and halved some cells of the table in d
 ## The veto
 
 We were wrong that a veto comes too late. [The sender's veto](../sender-veto.md) closes both expected failures.
+
+## What is left
+
+**With any number of flips, no design can work.** Take a run without faults in which a sender submits x, and another in which it submits y. Timeliness makes the readers deliver x in the first.
+In the second, let flips give the readers each bit of the first run, and the sender each bit that it expects. The readers cannot tell the two apart, so they deliver x, which nobody submitted. No stated limit excludes that run.
+
+**With one misread frame and a sender that stops, none can on Kestrel-9.** If a message can be delivered after one frame of its sender's, misread that frame as x and crash the sender.
+The readers hear just what they would if it had sent x. So either every message takes two frames, or each waits for its sender's next frame.
+Two frames add 6,000 × 47 bits a second, or 28% of the bus, to 65% of data and 11% of votes: 104%. And the next frame of a sensor that sends once in 100 ms would hold up every 2 ms message behind it, since the order is total.
+A design that ordered such a message only at its second frame would miss that message's own deadline, wherever that is shorter than the period.
+
+**With a reader that misses the objection, a design exists, and was not adopted.** That reader hears a whole round and then an idle bus, as it does without faults. So every round would need a frame after it, or a second round.
+On Kestrel-9 a second round is 11% of a bus that is 82% full, and 0.4 ms of each attitude message. It would remove only cuts that begin within a round, about 0.3 ms, and leave the sender's faults within a beat, 2.5 ms.
+The expected failures are `VetoSweep.AMisreadingIsStillDeliveredIfItsSenderStopsAtOnce` and `VetoSweep.AMisreadingIsStillDeliveredByAReaderThatMissesTheObjection`.
