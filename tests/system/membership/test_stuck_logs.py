@@ -64,6 +64,12 @@ def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
     assert play("flickering-buses")["group_restarts"] == 0
 
 
+def test_computers_wait_for_each_other_to_stand_while_the_buses_keep_dying(simulate):
+    runs = [simulate(*files_of("flickering-buses"), "--seed", seed, judged=False) for seed in range(1, 31)]
+    assert all(run["marks"]["carry"] > 0 for run in runs)
+    assert sum(run["group_restarts"] for run in runs) < 10
+
+
 @pytest.mark.parametrize("seed", [8, 7101])
 def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(simulate, seed):
     summary = simulate(*files_of("many-bursts-across-a-cut"), "--seed", seed)

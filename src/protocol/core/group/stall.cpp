@@ -80,10 +80,14 @@ Stall::Timeouts Stall::timeouts(const Channel& channel, const Voter& voter) cons
 Stall::Timeouts Stall::timeouts(const Channel& channel, const Stander& stander) const {
   const Timing& timing = plan_.timing;
   const Nanos stuck = stuck_at(channel);
-  const Nanos quiet = std::max(stander.stood_at, stander.news_at) + timing.confirm + timing.hello / 2;
+  const Nanos quiet =
+      std::max({stander.stood_at, stander.news_at, stander.cut_off_at}) + timing.confirm + timing.hello / 2;
   const bool left_behind = stander.hopeless || moved_at_ > stander.stood_at;
   const Nanos waited = left_behind ? quiet : std::max(quiet + timing.beat, stuck + call_gap(timing));
-  return once_heard({stuck, std::min(waited, at_the_latest(stuck))}, channel, Stake::vote);
+  // While the buses keep dying, the others take longer than one call to stand.
+  const Nanos latest =
+      stander.cut_off_at > moved_at_ ? stander.stood_at + kStallsForACarry * timing.stall : kLongAgo;
+  return once_heard({stuck, std::min(waited, std::max(latest, at_the_latest(stuck)))}, channel, Stake::vote);
 }
 
 }  // namespace kestrel::protocol::core

@@ -37,8 +37,9 @@ class Stall : Planned {
   // And one that stands.
   struct Stander {
     Nanos stood_at{};
-    Nanos news_at = kLongAgo;  // from another that stands, or else it was cut off and could get none
-    bool hopeless = false;     // its log can have no majority
+    Nanos news_at = kLongAgo;     // from another that stands
+    bool hopeless = false;        // its log can have no majority
+    Nanos cut_off_at = kLongAgo;  // and could get no news
   };
 
   explicit Stall(const Plan& plan) : Planned(plan) {}
