@@ -10,7 +10,10 @@
 
 Two neighbours were mended with it. A computer whose calls a beating group leaves unanswered says that the group is of 0.6.0, and exits. And no segment is begun in a folder that has just lost its mark, where it would pass for one of 0.6.0.
 
-**Left.** A disk passes if it shares no position with the others, or the newest that it shares (up to 4,096) are the same. Without shared positions, nothing that 0.6.0 stored tells it from an old disk of this run.
+**A second fix.** The newest entries say nothing of an older segment. So a disk without a mark is compared down to its oldest entry, a window of 4,096 for each round trip, and blank disks make no majority meanwhile.
+A disk whose retention limit has passed all that a majority has is refused, since no run goes on without one. `UnnamedDisks.*` show both.
+
+**Left.** A disk passes if it shares no position with the others, and has passed only a minority. This run's newest disk beside an old one gives the very same bytes, and must start. So no design can tell them apart.
 
 **Cost.** At the start of such a computer, a few frames for each other one, which opens its log once more and reads those entries.
 

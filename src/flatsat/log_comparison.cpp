@@ -2,6 +2,7 @@
 
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/context.hpp"
+#include "store/disk_marks.hpp"
 
 namespace kestrel::flatsat {
 namespace {
@@ -10,6 +11,7 @@ using protocol::Position;
 using protocol::Range;
 
 constexpr int kValueBits = 42;
+constexpr int kDigestBits = 32;
 constexpr std::uint64_t kMostValue = (std::uint64_t{1} << kValueBits) - 1;
 // A running computer reads so many entries for an answer, as a power of two.
 constexpr unsigned kLargestScale = 12;
@@ -30,9 +32,16 @@ constexpr protocol::core::Sealed<Probe> kProbe{protocol::core::Format::hello, 8}
 constexpr std::uint32_t kProbeExtension =
     protocol::core::kFirstGreeting + protocol::core::kGreetings.size() + 1;
 
+// Its computer marks it, and labels every segment, once it has settled.
+bool was_never_compared(const std::filesystem::path& disk) {
+  std::error_code unreadable;
+  return !exists(disk / disk::kMarkFile, unreadable) || store::has_stray_segment(disk);
+}
+
 std::unique_ptr<disk::DiskLog> open_to_read(const std::filesystem::path& disk) {
-  return std::make_unique<disk::DiskLog>(disk::file_medium(disk),
-                                         disk::LogOptions{.read_only = true, .trusts_catalogues = true});
+  return std::make_unique<disk::DiskLog>(
+      disk::file_medium(disk),
+      disk::LogOptions{.read_only = true, .trusts_catalogues = !was_never_compared(disk)});
 }
 
 // Empty, and at 0, if there is none.
@@ -48,6 +57,12 @@ unsigned scale_of(Range held) {
 }
 
 Range window_at(Position end, unsigned scale) { return {end - std::min(end, Position{1} << scale), end}; }
+
+// An ask may be repeated, and its second answer must not pass for that about a later window.
+std::uint64_t answer_for(Range window, std::uint64_t digest) {
+  constexpr std::uint64_t kPrime = 1021;
+  return window.end % kPrime << kDigestBits | digest % (std::uint64_t{1} << kDigestBits);
+}
 
 }  // namespace
 
@@ -67,12 +82,15 @@ std::optional<std::uint64_t> digest_of(disk::DiskLog& log, Range entries) {
 bool logs_differ(const std::filesystem::path& one, const std::filesystem::path& other) {
   const auto first = open_to_read(one);
   const auto second = open_to_read(other);
+  const bool all = was_never_compared(one) || was_never_compared(other);
   for (Range its = newest_below(*first, kMostValue); its.end != 0;) {
-    const Range others = newest_below(*second, its.end);
+    Range others = newest_below(*second, its.end);
     if (others.end == its.end) {
       const Range window = window_at(its.end, std::min(scale_of(its), scale_of(others)));
       const auto digests = std::pair(digest_of(*first, window), digest_of(*second, window));
-      return digests.first && digests.second && digests.first != digests.second;
+      if (digests.first && digests.second && (!all || digests.first != digests.second))
+        return digests.first != digests.second;
+      others.end = window.first;
     }
     its = newest_below(*first, others.end);
   }
@@ -83,6 +101,7 @@ LogComparison::LogComparison(const protocol::core::Plan& plan, NodeId self, std:
     : plan_(plan),
       seat_(std::countr_zero(plan.seats_in(only(self)))),
       disk_(std::move(disk)),
+      compares_all_(was_never_compared(disk_)),
       questions_(plan.seats()) {}
 
 bool LogComparison::is_probe(const protocol::core::Plan& plan, const can::Frame& frame) {
@@ -100,16 +119,26 @@ void LogComparison::hear(const can::Frame& probe, Nanos now) {
     const unsigned scale = std::min<unsigned>(said.scale, scale_of(held));
     const Range window = window_at(held.end, scale);
     const std::optional<std::uint64_t> digest = digest_of(log(now), window);
-    return send(from, digest ? kProbeDigest : kProbeLower, digest.value_or(window.first), scale);
+    return send(from, digest ? kProbeDigest : kProbeLower,
+                digest ? answer_for(window, *digest) : window.first, scale);
   }
   Question& question = questions_[from];
-  if (question.asked_at == kLongAgo || question.differs) return;
+  if (question.asked_at == kLongAgo || question.result) return;
   Position lower = said.value;
+  if (question.end == kMostValue && said.kind == kProbeLower && lower != 0 &&
+      lower < log(now).retained_from()) {
+    question.result = Result::outlived;
+    return;
+  }
   if (said.kind == kProbeDigest) {
     const Range window = window_at(question.end, said.scale);
+    if (said.value >> kDigestBits != answer_for(window, 0) >> kDigestBits) return;
     if (const std::optional<std::uint64_t> digest = digest_of(log(now), window)) {
-      question.differs = (*digest & kMostValue) != said.value;
-      return;
+      const bool same = answer_for(window, *digest) == said.value;
+      if (!same || !compares_all_) {
+        question.result = same ? Result::alike : Result::different;
+        return;
+      }
     }
     lower = window.first;
   }
@@ -118,24 +147,26 @@ void LogComparison::hear(const can::Frame& probe, Nanos now) {
   ask(from, now);
 }
 
-std::optional<bool> LogComparison::differs_from(int seat, Nanos now) {
+std::optional<LogComparison::Result> LogComparison::compare_with(int seat, Nanos now) {
   const Question& question = questions_.at(seat);
-  if (!question.differs && now >= question.asked_at + kProbeEvery) ask(seat, now);
-  return question.differs;
+  if (!question.result && now >= question.asked_at + kProbeEvery) ask(seat, now);
+  return question.result;
 }
 
-// Afresh for each comparison, since the disk may have been refilled. A named run never needs it.
+// Afresh for each comparison, since a marked disk may have been refilled. A named run never needs it.
 disk::DiskLog& LogComparison::log(Nanos now) {
-  if (now > std::exchange(used_at_, now) + std::chrono::seconds(1)) log_ = open_to_read(disk_);
+  const bool stale = now > std::exchange(used_at_, now) + std::chrono::seconds(1);
+  if (!log_ || (stale && !was_never_compared(disk_))) log_ = open_to_read(disk_);
   return *log_;
 }
 
 void LogComparison::ask(int seat, Nanos now) {
   Question& question = questions_[seat];
-  const Range held = newest_below(log(now), question.end);
+  // The first answer tells where the other's log ends.
+  const Range held = question.end >= kMostValue ? Range{0, kMostValue} : newest_below(log(now), question.end);
   question = {held.end, now};
   if (held.end != 0) return send(seat, kProbeAsk, held.end, scale_of(held));
-  question.differs = false;
+  question.result = Result::alike;
 }
 
 void LogComparison::send(int to, unsigned kind, std::uint64_t value, unsigned scale) {

@@ -1,5 +1,7 @@
 // Runs of 0.6.0 have no names, and two may have begun alike. But the disks of one run never differ at a
-// position, so two computers find the newest entries that both hold, and compare a digest of those.
+// position, so two computers find the newest entries that both hold, and compare a digest of those. A disk
+// that has never been compared may have single segments of another run, so its computer goes on to the
+// oldest.
 #pragma once
 
 #include <deque>
@@ -13,12 +15,18 @@ namespace kestrel::flatsat {
 
 class LogComparison {
  public:
+  enum class Result : std::uint8_t {
+    alike,
+    different,
+    outlived,  // this disk's retention limit has passed all that the other has
+  };
+
   LogComparison(const protocol::core::Plan& plan, NodeId self, std::filesystem::path disk);
 
   static bool is_probe(const protocol::core::Plan& plan, const can::Frame& frame);
   void hear(const can::Frame& probe, Nanos now);
   // Nothing until that is known. It asks that computer, and again if it is called after a while.
-  std::optional<bool> differs_from(int seat, Nanos now);
+  std::optional<Result> compare_with(int seat, Nanos now);
   // That computer may have another disk by now.
   void forget(int seat) { questions_.at(seat) = {}; }
 
@@ -26,9 +34,9 @@ class LogComparison {
 
  private:
   struct Question {
-    protocol::Position end = ~protocol::Position{0};  // the two have nothing in common from here on
+    protocol::Position end = ~protocol::Position{0};  // the two have been compared from here on
     Nanos asked_at = kLongAgo;
-    std::optional<bool> differs{};
+    std::optional<Result> result{};
   };
 
   disk::DiskLog& log(Nanos now);
@@ -38,6 +46,7 @@ class LogComparison {
   const protocol::core::Plan& plan_;
   int seat_;
   std::filesystem::path disk_;
+  bool compares_all_;
   std::unique_ptr<disk::DiskLog> log_;
   Nanos used_at_ = kLongAgo;
   std::vector<Question> questions_;

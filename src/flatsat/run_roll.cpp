@@ -74,9 +74,8 @@ std::vector<RunRoll::Standing> RunRoll::present(Nanos now) const {
     Standing other = others_[seat];
     if (now >= other.at + kAnswerLasts) continue;
     if (!own_.settled && (own_.run & kUnnamedRun) != 0 && may_be_one_run(other.run, own_.run)) {
-      const std::optional<bool> differs = logs_.differs_from(seat, now);
-      if (!differs) continue;
-      if (*differs) other.run = kRivalRun;
+      other.log = logs_.compare_with(seat, now);
+      if (other.log == LogComparison::Result::different) other.run = kRivalRun;
     }
     heard.push_back(other);
   }
@@ -88,6 +87,10 @@ RunRoll::Count RunRoll::count(const std::vector<Standing>& present) const {
   for (const Standing& one : present) {
     if (one.run == kNoRun) {
       ++count.blank;
+    } else if (!one.log) {
+      ++count.undecided;
+    } else if (one.log == LogComparison::Result::outlived) {
+      ++count.outlived;
     } else if (may_be_one_run(one.run, own_.run)) {
       ++count.kin;
       count.settled_kin += one.settled ? 1 : 0;
@@ -110,9 +113,12 @@ void RunRoll::settle_blank(const std::vector<Standing>& present) {
 
 void RunRoll::settle_used(const Count& count, Nanos now) {
   const int needed = now < own_.at + kWaitForAll ? plan_.seats() : plan_.majority();
-  own_.settled = count.settled_kin > 0 || count.kin >= plan_.majority() ||
-                 (count.rivals == 0 && count.kin + count.blank >= needed);
-  refused_ |= !own_.settled && (count.settled_rivals > 0 || count.rivals >= plan_.majority());
+  // No run goes on without a majority. They would take this disk's limit over, and drop their whole log.
+  const bool outran = count.outlived >= plan_.majority();
+  own_.settled =
+      count.settled_kin > 0 || count.kin >= plan_.majority() ||
+      (count.rivals + count.undecided == 0 && !outran && count.kin + count.outlived + count.blank >= needed);
+  refused_ |= !own_.settled && (count.settled_rivals > 0 || count.rivals >= plan_.majority() || outran);
 }
 
 std::optional<can::Frame> RunRoll::poll(Nanos now) {

@@ -52,6 +52,7 @@ class RunRoll {
     RunName run = kNoRun;
     bool settled = false;
     Nanos at = kLongAgo;
+    std::optional<LogComparison::Result> log = LogComparison::Result::alike;
   };
   // Of the computers that have been heard lately, this one included.
   struct Count {
@@ -60,6 +61,8 @@ class RunRoll {
     int settled_kin = 0;
     int rivals = 0;  // the most that have one other run
     int settled_rivals = 0;
+    int outlived = 0;   // see LogComparison::Result
+    int undecided = 0;  // their logs are still being compared
   };
 
   [[nodiscard]] std::vector<Standing> present(Nanos now) const;
