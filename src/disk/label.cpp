@@ -22,11 +22,18 @@ Label::Item Label::item_for(std::size_t offset, std::uint32_t print) {
 }
 
 Label::Label(const fs::path& segment) : file_(label_of(segment)) {
+  for (int attempt = 0; attempt < kReadAttempts && !was_read_; ++attempt) was_read_ = read();
+}
+
+bool Label::read() {
+  items_.clear();
+  list_at_ = written_ = 0;
   struct stat status {};
-  if (::stat(file_.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  if (::stat(file_.c_str(), &status) != 0) return errno == ENOENT || errno == ENOTDIR;
+  if (!S_ISREG(status.st_mode)) return true;
   inode_ = status.st_ino;
   std::ifstream file(file_, std::ios::binary);
-  if (!std::getline(file, mark_).good()) return;
+  if (!std::getline(file, mark_).good()) return file.eof();
   list_at_ = mark_.size() + 1;
   bool damaged = false;
   for (Item item; file.read(reinterpret_cast<char*>(&item), sizeof item);) {
@@ -36,6 +43,7 @@ Label::Label(const fs::path& segment) : file_(label_of(segment)) {
     damaged |= !intact;
     if (!damaged) ++written_;
   }
+  return file.eof();
 }
 
 bool Label::is_belied_by(std::span<const std::uint8_t> bytes, std::size_t offset) const {
@@ -62,10 +70,11 @@ void Label::list(std::span<const std::uint8_t> bytes, std::size_t offset) {
 }
 
 void Label::flush() {
-  if (written_ < items_.size()) write(false);
+  if (was_read_ && written_ < items_.size()) write(false);
 }
 
 bool Label::cut(std::size_t offset) {
+  if (!was_read_) return false;
   if (std::erase_if(items_, [offset](const Item& item) { return item.offset >= offset; }) == 0) return true;
   written_ = std::min(written_, items_.size());
   return write(true);

@@ -10,11 +10,15 @@
 
 namespace kestrel::disk {
 
+inline constexpr int kReadAttempts = 4;
+
 class Label {
  public:
   // Reads that of this segment file. If there is none, it lists nothing, and nothing is written.
   explicit Label(const std::filesystem::path& segment);
 
+  // If not, it may list more than is known.
+  [[nodiscard]] bool was_read() const { return was_read_; }
   // By these bytes of the segment.
   [[nodiscard]] bool is_belied_by(std::span<const std::uint8_t> bytes, std::size_t offset) const;
   // Those of 0.6.0 and earlier do not.
@@ -35,9 +39,11 @@ class Label {
   };
   static Item item_for(std::size_t offset, std::uint32_t print);
   [[nodiscard]] bool is_still(int file) const;
+  bool read();
   bool write(bool cuts);
 
   std::filesystem::path file_;
+  bool was_read_ = false;
   std::uint64_t inode_ = 0;
   std::string mark_;
   std::size_t list_at_ = 0;  // in the file, or 0 if that has no whole first line
