@@ -297,3 +297,10 @@ def test_a_rotated_log_begins_again_with_its_heading(tank, tmp_path, rotation):
     tank(OPEN, FILL + rotate, before=f"log = {str(tmp_path / 'run/logs/plant.csv')!r}")
     times = [row["time_s"] for row in plant_log(tmp_path / "run")]
     assert 0.045 < times[0] < 0.055 and times[-1] >= 0.099
+
+
+def test_a_force_from_the_start_lasts_no_longer_after_a_resume(tank, tmp_path):
+    for options in [], ["--resume"]:
+        tank("pass", scenario='force = [{value = "valve", to = 1, for_ms = 20}]', options=options)
+        last = list(csv.DictReader((tmp_path / "run/logs/plant.csv").read_text().splitlines()))[-1]
+        assert float(last["level"]) == pytest.approx(7 + 20)
