@@ -22,8 +22,7 @@ Of 900 runs with hellos or babble under outages of one bus after the other, thes
 
 **Wrong guesses.** That runs whose lines mingle are copies: short outages in turn mingle too. That 128 frames may be asked of every step over 6 ms: adapters polled every 8 ms then lost a tenth of the run.
 
-**Left.** If two adapters have unrelated clocks, and one takes over before they have shared a frame that does not recur, the change looks like a step of one clock.
-That gives `null` flags around it, with a remark, and is an expected failure:
-`test_unrelated_clocks_that_share_no_frame_are_not_set_back`.
+**Unrelated clocks (K73).** If one adapter takes over before the two have shared a frame, nothing gives their offset. The deliveries were right, with `null` flags around the change, but the remark blamed a step of one clock.
+It now names the change of interface. `test_unrelated_clocks_that_share_no_frame_are_not_set_back` also requires every delivery, and no false flag, for either sign of the offset.
 
 **Test.** `test_decode_times.py`: `test_hellos_that_one_bus_misses_move_no_time` and `test_a_series_that_is_sent_once_on_each_bus_moves_no_time`.

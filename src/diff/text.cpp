@@ -123,8 +123,10 @@ std::string order_section(const Comparison& comparison, const Both<record::Reade
   return text;
 }
 
-std::string totals_section(const Both<Totals>& totals) {
-  std::string text = fmt::format("\n{:<20}{:>13}{:>13}\n", "In the whole run", kLabels[0], kLabels[1]);
+std::string totals_section(const Comparison& comparison) {
+  const Both<Totals>& totals = comparison.totals;
+  const char* heading = comparison.unseen.empty() ? "In the whole run" : "In what is left";
+  std::string text = fmt::format("\n{:<20}{:>13}{:>13}\n", heading, kLabels[0], kLabels[1]);
   const auto row = [&](std::string_view name, auto count) {
     const std::uint64_t one = std::invoke(count, totals[0]);
     const std::uint64_t other = std::invoke(count, totals[1]);
@@ -199,7 +201,7 @@ std::string to_text(const Comparison& comparison, const Both<record::Reader>& ru
   for (const Difference& first : firsts) text += section(first, runs);
   if (!comparison.at_a_node)
     return text + "\nOnly the faults differ. Every node sent and got the same, at the same times.\n";
-  return text + order_section(comparison, runs) + totals_section(comparison.totals) +
+  return text + order_section(comparison, runs) + totals_section(comparison) +
          streams_section(comparison.streams) + ending(comparison);
 }
 

@@ -23,7 +23,9 @@ constexpr Nanos kChunkLength = std::chrono::milliseconds(250);
 struct Carried final : Observer {
   Carried(const RunInfo& info, const std::optional<Reader>& earlier)
       : lives(earlier ? earlier->info().first_nodes : info.vehicle.all_nodes()), digest(info.vehicle) {
-    if (earlier) earlier->replay(*this, {.attempts = false, .from = earlier->checkpoint_before(kNever)});
+    if (earlier)
+      earlier->replay(
+          *this, {.attempts = false, .from = earlier->checkpoint_before(kNever), .as_of = &info.vehicle});
   }
   void on_checkpoint(const Checkpoint& checkpoint) override {
     lives.on_checkpoint(checkpoint);

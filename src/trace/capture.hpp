@@ -18,6 +18,7 @@ struct Captured {
   std::size_t line = 0;
   bool before_error = false;  // an error frame came next
   int errors_before = 0;      // since that interface's last frame
+  bool other_clock = false;   // the last frame was the other interface's, and no frame has tied their clocks
 };
 
 // A frame counts once however many of the interfaces show it, and not at all if an error made its sender

@@ -10,7 +10,7 @@ namespace {
 class Follower final : public record::Observer {
  public:
   Follower(const vehicle::Vehicle& vehicle, std::map<Nanos, NodeSet>& behind)
-      : faults_(vehicle, kBothBuses), all_(vehicle.all_nodes()), behind_(behind) {}
+      : faults_(vehicle, vehicle.hardware.buses()), all_(vehicle.all_nodes()), behind_(behind) {}
 
   void on_fault(const record::Fault& fault) override {
     using Kind = record::FaultKind;

@@ -170,7 +170,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   }
 
   void deliver_by(Nanos time) {
-    if (tap_.delivers_at() <= time) stack_->on_timer(now_ = std::max(now_, tap_.delivers_at()));
+    // Several rounds may be waiting for a veto.
+    for (Nanos last = kLongAgo; tap_.delivers_at() <= time && tap_.delivers_at() > last;) {
+      last = tap_.delivers_at();
+      stack_->on_timer(now_ = std::max(now_, last));
+    }
   }
 
   void on_stamp(Stamps::Flaw flaw) {
@@ -184,6 +188,12 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       if (++steps_ <= kMostSteps) remark(std::string(text));
       flags_.doubt(now_, "the timestamps go back", line_);
       set_back_ |= flaw == Stamps::Flaw::set_back;
+    }
+    if (flaw == Stamps::Flaw::other_clock) {
+      remark(
+          "the other interface takes over, with a clock of its own; `t` carries on as if no time had passed");
+      flags_.doubt(now_, "no frame ties the two interfaces' clocks", line_);
+      set_back_ = true;
     }
     if (pulsed_ && (!exported_ || set_back_))
       flags_.doubt(now_, "the vehicle's time comes from a pulse line, which the capture does not have",

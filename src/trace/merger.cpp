@@ -84,6 +84,7 @@ void Merger::pass_single(BusId bus) {
   Captured seen = waiting_[bus].front();
   waiting_[bus].pop_front();
   seen.at = time_of(bus, seen);
+  seen.other_clock = std::exchange(last_single_, bus) != bus && !skew_;
   pass(seen);
 }
 

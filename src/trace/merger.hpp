@@ -51,6 +51,7 @@ class Merger {
   Nanos largest_change_{};     // ever
   Nanos measured_at_{};
   Nanos last_stamp_{};
+  BusId last_single_ = 0;
   bool anchored_ = false;  // the skew has been measured at a frame that does not recur, and is no guess
   bool sorted_ = true;     // by timestamp, so that the order of the lines tells nothing
 };

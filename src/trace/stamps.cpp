@@ -23,7 +23,7 @@ Stamps::Mended Stamps::mend(const Captured& seen, std::optional<Nanos> next) {
   Mended mended{std::max(at, last_.value_or(at))};
   if (is_set_back(at) && is_set_back(after)) {
     shift_ += soonest - at;
-    mended = {soonest, Flaw::set_back};
+    mended = {soonest, seen.other_clock ? Flaw::other_clock : Flaw::set_back};
   } else if (is_set_back(at) || (after < at - kLeastStep && !is_set_back(after))) {
     mended = {soonest, Flaw::stray};
   } else if (at < soonest - kSlackBits * bit_time_) {

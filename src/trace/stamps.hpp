@@ -14,6 +14,7 @@ class Stamps {
     crowded,  // the frame cannot have passed since the one before it
     stray,    // the frames on both sides contradict it
     set_back,
+    other_clock,  // it only seems set back, since another interface has taken over
   };
   struct Mended {
     Nanos at{};

@@ -217,17 +217,18 @@ def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages
     assert [t - BENCH_US - 10**15 for t in times(capture.decode(apart)[0])] == times(heard)
 
 
-@pytest.mark.known_failure("only a frame that both show tells how far the clocks are apart")
-def test_unrelated_clocks_that_share_no_frame_are_not_set_back(calm):
+@pytest.mark.parametrize("first", ["can0", "can1"])
+@pytest.mark.parametrize("apart_us", [-(10**9), -20_000, 20_000, 10**9])
+def test_unrelated_clocks_that_share_no_frame_are_not_set_back(calm, first, apart_us):
     def shows(at_us, interface):
-        return (at_us < 100_000) == (interface == "can0")
+        return (at_us < 100_000) == (interface == first)
 
     frames = [one for one in calm.bench if shows(one[0] - calm.bench[0][0], one[1])]
-    with known_breach():
-        assert (
-            "set back"
-            not in calm.decode([(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in frames])[1]
-        )
+    heard, remarks = calm.decode([(at + apart_us * (bus != first), bus, frame) for at, bus, frame in frames])
+    assert "set back" not in remarks
+    assert (
+        essence(heard) == essence(calm.history) and True not in flags(heard) and False in flags(heard)[-100:]
+    )
 
 
 def test_a_series_that_is_sent_once_on_each_bus_moves_no_time(calm):
@@ -375,3 +376,22 @@ def test_a_message_that_error_frames_have_held_up_is_not_called_punctual(kestrel
                 held_up += 1
                 assert line["late"] is not False, burst
     assert held_up > 0
+
+
+@pytest.mark.parametrize("hardware", ["reaction_us = 50", "reaction_us = 100", "tx_mailboxes = 1"])
+def test_rounds_that_wait_for_a_veto_together_are_each_on_time(kestrel, tmp_path, hardware):
+    vehicle = f"hardware = {{{hardware}}}\nbound = {{crashes = 1}}\nclasses = {{attitude = 2}}\n"
+    vehicle += "".join(f'[[node]]\nname = "fc-{letter}"\nrole = "computer"\n' for letter in "abc")
+    for name, period_ms in ("imu", 10), ("gyro", 10.01):
+        vehicle += f'[[node]]\nname = "{name}"\n[[stream]]\nname = "{name}.rate"\nsender = "{name}"\n'
+        vehicle += f'class = "attitude"\nbytes = 8\nperiod_ms = {period_ms}\noffset_ms = 1\n'
+    capture = Capture(kestrel, tmp_path, vehicle, duration_s=2)
+    assert set(flags(capture.history)) == set(flags(capture.decode(capture.exported)[0])) == {False}
+
+
+def test_a_cut_through_a_stock_vehicles_only_cable_leaves_no_gap(kestrel, root, tmp_path):
+    vehicle = (root / "tests/system/flatsat/two_runs/vehicle.toml").read_text()
+    cut = '{kind = "split", bus = "a", side = ["fc-b", "imu"], at_ms = 104.7, for_ms = 100}'
+    capture = Capture(kestrel, tmp_path, vehicle.replace("node = [", 'node = [{name = "imu"},'), cut)
+    assert essence(capture.decode(capture.exported)[0]) == essence(capture.history)
+    assert {interface for _, interface, _ in capture.exported} == {"can0", "behind0"}

@@ -137,3 +137,16 @@ def test_the_records_of_earlier_releases_can_be_compared(kestrel, root):
     assert len(runs) >= 4
     for one, other in itertools.combinations_with_replacement(runs, 2):
         kestrel("diff", one, other, status=int(one != other))
+
+
+def test_a_class_that_is_added_at_a_resume_changes_no_digest(kestrel, six, run, tmp_path):
+    (more := tmp_path / "more.toml").write_text(six.read_text().replace("[classes]", "[classes]\nextra = 5"))
+    run("a", "--inject", '{kind = "surge", class = "bulk", factor = 2, at_ms = 50, for_ms = 100}')
+    run("a", "--resume", "--keep", 1, "--in-process", vehicle=more, duration=6)
+    kestrel("replay", tmp_path / "a", "--in-process", "--out", tmp_path / "b")
+    assert "digest" in kestrel("diff", tmp_path / "a", tmp_path / "b").stdout
+
+
+def test_totals_of_trimmed_records_are_not_called_the_whole_runs(kestrel, run):
+    folders = [run(f"{seed}", "--seed", seed, "--keep", 1, "--in-process", duration=5) for seed in (1, 2)]
+    assert "In what is left" in kestrel("diff", *folders, status=1).stdout
