@@ -30,4 +30,7 @@ The fourth was not traced.
 **Traced, and still open (K59).** Of 1,200 drawn surges, 3 fail. The stack's meter and the checker's each start afresh at an excess, and their slack differs, so they leave a surge at different levels.
 The stack's can then overflow once more at the stream's own jitter, 160 ms after the surge in one trace, and the relief waits another 500 ms from there.
 Letting the checker count every early submit of a surge as an excess cured two of the three, and left 7 of 2,500. That only widened an excuse, so it was dropped.
-Untried: a bucket that drains faster for as long as the relief is owed. `test_a_surge_costs_a_very_jittery_stream_only_500_ms` is the expected failure.
+
+**A third attempt.** Jitter alone cannot overflow the meter twice, so the excess before the last was surely a surge's. From 500 ms after that one, a full bucket gets its relief. That cures `test_a_surge_costs_a_very_jittery_stream_only_500_ms`, for 8 more bytes of RAM for each stream.
+Of 1,200 drawn surges it cured 8 of 9, and broke one with 428 ms of jitter: reliefs must be two jitters apart, and an early one put off the one that was needed. So it is only for up to 250 ms of jitter. Of 1,200 fresh surges, 8 then failed before and none after.
+`test_a_surge_costs_a_stream_with_over_250_ms_of_jitter_only_500_ms` is the expected failure.

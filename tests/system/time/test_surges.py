@@ -30,6 +30,16 @@ def test_a_stream_with_several_periods_of_jitter_is_not_refused_for_an_old_surge
 
 
 @pytest.mark.known_failure("its room for jitter comes back too late", "timeliness/refused")
+def test_a_surge_costs_a_stream_with_over_250_ms_of_jitter_only_500_ms(simulate, tmp_path):
+    vehicle = write_vehicle(
+        tmp_path, COMPUTERS, [], stream("event", "fc-a", 50, "slow", jitter_ms=262, burst=4)
+    )
+    scenario = write_scenario(tmp_path, 3.5, surge(265, 1.5, for_ms=1232), seed=11)
+    summary = simulate(vehicle, scenario, judged=False)
+    with known_breach():
+        assert summary["violations"] == 0
+
+
 @pytest.mark.parametrize(
     "jitter_ms, burst, at_ms, factor, for_ms, seed",
     [(83, 2, 52, 1.5, 1258, 849), (62, 4, 89, 2, 629, 1264), (104, 1, 289, 1.5, 585, 1679)],
@@ -41,8 +51,7 @@ def test_a_surge_costs_a_very_jittery_stream_only_500_ms(
     vehicle = write_vehicle(tmp_path, COMPUTERS, [], events)
     scenario = write_scenario(tmp_path, 3, surge(at_ms, factor, for_ms=for_ms), seed=seed)
     result = kestrel("run", vehicle, scenario, "--in-process", "--out", tmp_path / "run", status=None)
-    with known_breach():
-        assert not failures_of(result, tmp_path / "run")
+    assert not failures_of(result, tmp_path / "run")
 
 
 def test_a_slow_stream_that_is_always_too_fast_is_refused(simulate, tmp_path):
