@@ -545,7 +545,7 @@ These rows of the audit of 0.6.0 have changed. The others stand.
 
 ### After that reading
 
-The lead developer (a model) made these changes. They had no second reader.
+The lead developer (a model) made these changes. The rulings on them follow the table.
 
 | test | change |
 | --- | --- |
@@ -554,3 +554,27 @@ The lead developer (a model) made these changes. They had no second reader.
 | `test_harsh_slice.py`; `harsh.short-cuts-1`, `harsh.stalled-leaders-8`; `campaign.seed-109`, `campaign.seed-156` | They pass on the merged build, and have lost their marks. No cure was traced. |
 | `refill-from-a-busy-adapter` | It passed, and is a known failure: the refill is 2% late. Gentler. |
 | The mutant `an-absent-computer-is-taken-to-have-missed-nothing` | It survived, since the refill now reads `missed` in two places. It now spoils the one place that writes it. That is a coarser bug: nothing tests the reading in `each_need` alone. |
+
+Another model, which made none of those changes, ruled on them from the diff of 4607a1f1 to 0ca75c54.
+
+| test | ruling |
+| --- | --- |
+| `OnlyOneOfTwoBusyGroups…` | As strict as it first was: the same runs and limit, as an expected failure. Nothing bounds how many of the 40 are late. |
+| `test_paced_swaps.py` | Stricter. But it still skipped a seed that gave no plan, and **that hid a loss.** Run: with a longer search for the limit, seed 5608 of "both buses keep dying" loses 1,224 messages inside the limits, and 20084 none. Both are **restored** under their old ceiling, and every seed must now give a plan. |
+| The harsh slice and four pins | Stricter, as is the end of `seed-140`'s `over_ceiling`, which the table leaves out. |
+| `refill-from-a-busy-adapter` | **Gentler.** Its input is the same, and it has a known issue. No ceiling holds it to 2%. |
+| The mutant | **Gentler, and restored** beside the coarser one, as `no-need-counts-what-an-absent-computer-has-missed`. `Scarcity.WhatItHasMissedCountsAlthoughNoDiskIsBlank` catches it. |
+| The two tests of a cut cable's musters, from the reading before | **Gentler.** The first assertion is **restored** as the expected failure `test_a_cut_cable_brings_not_even_one_life_sign_back`. The unit test required the very decision that kept dead nodes in the view, and is not. |
+
+That reader also held "The audit of 0.6.0" against the audit's own rows. All 14 changes to undo have a ruling there, as have both excuses, and six of the seven tests that had lost their aim.
+The seventh, `case.slow-restart` with `case.disk-refill-48`, asked for nothing: the first is pinned again, and the second passes. The audit itself called its 15 other rows fine, and they were not read again.
+
+### The tools' tests
+
+The developer (a model) of the fixes made these changes. They have had no second reader.
+
+| test | change |
+| --- | --- |
+| `test_the_history_shows_what_was_fetched` | It asked for lines of history, as the means to judge fetches. `test_the_checker_judges_what_was_fetched` and `Fetches.*` ask for the verdict. |
+| `test_unrelated_clocks…`, `Crosswise.ManyChoices…` | No longer expected to fail. Each has its old input, and more. |
+| `test_its_submits_keep_their_deadline`, `test_a_surge_costs_a_very_jittery…` | They pass unchanged. Each has a new expected failure beside it, for what is left. |

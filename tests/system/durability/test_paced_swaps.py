@@ -18,6 +18,7 @@ KEPT = {
 LOST = {
     "every disk goes within 40 ms": ([5045, 5061, 5271, 30499], 130),
     "a computer keeps being cut off": ([5029, 5379, 30215, 30339], 250),
+    "both buses keep dying": ([5608, 20084], 1300),
     "some computer restarts every few ms": ([20753, 31001], 130),
 }
 
@@ -26,11 +27,13 @@ LOST = {
 def most_lost(root, binary, monkeypatch, tmp_path):
     monkeypatch.syspath_prepend(root / "experiments/refill")
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("paced.LONGEST_TURN", 12_000)  # or a seed could pass by giving no plan
 
     def play(seeds):
         plans = [importlib.import_module("paced").draw((str(binary), seed)) for seed in seeds]
         fitted = [plan for plan in plans if plan]
-        assert fitted and all(plan["accepted"] and not plan["past"] and not plan["missed"] for plan in fitted)
+        assert fitted == plans
+        assert all(plan["accepted"] and not plan["past"] and not plan["missed"] for plan in fitted)
         return max(plan["lost"] for plan in fitted)
 
     return play

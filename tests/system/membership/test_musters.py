@@ -169,6 +169,15 @@ def test_a_cut_cable_brings_no_life_signs_back_but_one_lost_link_does(frames_of,
     assert {frame.sender for frame in answering(fault("link_down", 5, bus="b", node="sun-1"))} == {"sun-1"}
 
 
+@pytest.mark.known_failure("only their answers tell a cut from a cable that answers for the dead")
+def test_a_cut_cable_brings_not_even_one_life_sign_back(frames_of, nine, slots_of):
+    half = [node["name"] for node in tomllib.loads(nine.read_text())["node"][::2]]
+    frames = frames_of(nine, 0.15, fault("split", 5, bus="b", side=half))
+    answering = {frame.sender for frame in frames if frame.kind == "life_sign"} & set(slots_of(nine))
+    with known_breach():
+        assert answering == set()
+
+
 def test_can_fd_vehicles_have_musters_too(kestrel, simulate, slots_of, tmp_path):
     vehicle = tmp_path / "fd.toml"
     vehicle.write_text(kestrel("generate", "--shape", "fd", "--seed", 55).stdout)
