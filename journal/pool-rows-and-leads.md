@@ -10,7 +10,7 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | K24: `watch` has no password | No breach. It listens on 127.0.0.1 unless told otherwise, and only reads. A password would be a feature. | `test_watching_changes_no_history_and_no_file`, `test_it_refuses_what_is_no_run_and_requests_that_are_not_the_pages` |
 | K25: the token runs any program, and a short one can be guessed | No breach. Running the holder's programs is what a pool is for, and its promises assume a long token. A sandbox would be a feature. | `test_only_the_token_opens_a_port_and_no_other_port_is_open`, `test_no_program_is_given_the_token` |
 | K36: a history does not show how its parts ended | Fixed for parts that this release writes. | `test_a_history_shows_how_its_parts_ended` |
-| K36: a disk that is put back is `kept` | Fixed after an orderly end. Open after a crash or a kill, and on a rig. | `test_a_disk_that_was_put_back_by_hand_is_recorded_as_old`; expected to fail: `test_a_disk_that_was_put_back_while_its_computer_was_down_is_recorded_as_old` |
+| K36: a disk that is put back is `kept` | [Fixed](bugs/hand-replaced-disk-is-recorded-as-kept.md). | `test_passing_trouble.py` |
 | K43: slow elections | Fixed. | `test_a_server_that_has_stood_for_election_is_held_back` |
 | K76: a missing file is blamed on the program | Fixed as far as K16 is, and for sent files that a worker loses. | `test_a_vehicle_that_misses_a_file_which_was_not_sent_is_not_blamed`, `test_a_file_that_a_worker_loses_during_a_job_fails_no_seed` |
 | K76: a failure is shrunk on one core | No breach: it costs only time. | `test_failures_are_shrunk_while_seeds_are_still_running` |
@@ -33,9 +33,9 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | K17: a false alarm stays | Fixed. | `test_disks_that_cannot_be_read_as_a_run_ends_are_not_called_lost_for_good` |
 | K35: a stale shard | Fixed. | `test_merge_refuses_a_shard_of_new_vehicles_that_is_behind` |
 | K18: a babbler's removal has no time limit | No breach. Membership times only crashes, pauses, cuts and bus-offs. | none |
-| K18: fetches | Open. A history has no line for a fetch, so the record, the nodes' link and the checker would each need a new kind. The suite compares fetches with the log itself. | `test_fetching.py`; expected to fail: `test_the_history_shows_what_was_fetched` |
+| K18: fetches | [Fixed later](bugs/checker-does-not-judge-fetches.md), in the main. | `test_the_checker_judges_what_was_fetched` |
 | K18: what disks dropped just before a kill | Open. The entries are gone, and so is the part of the record with their sum. | expected to fail: `test_a_wrong_entry_that_was_dropped_after_the_record_broke_off_is_found` |
-| K37: 16 sets of choices | Open. Each change of the cuts doubles them, so a higher limit would only need a few more changes. Readings that have come to the same state would have to be merged. | expected to fail: `Crosswise.ManyChoicesStillGiveAFalseAlarm` |
+| K37: 16 sets of choices | [Fixed later](bugs/many-crosswise-choices-give-a-false-alarm.md), for all known inputs. | `Crosswise.ManyChoicesGiveNoFalseAlarm` |
 | A resumed live backup is excused | Fixed by another developer: Timeliness is then `not judged`. | `test_disks_that_were_copied_one_after_another_resume_without_a_breach` |
 | K20: an export without its votes; a sender's pause | Open. A listener hears the same as from computers that pause, or from a sender that is slow. | expected to fail: `test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message`, `test_a_capture_is_not_blamed_for_a_senders_pause` |
-| K73: unrelated clocks | Open. Without a shared frame nothing gives their offset. Guessing it would change only the words of the remark. | expected to fail: `test_unrelated_clocks_that_share_no_frame_are_not_set_back` |
+| K73: unrelated clocks | Without a shared frame nothing gives their offset. The remark [now says so](bugs/decode-invents-a-clock-skew.md). | `test_unrelated_clocks_that_share_no_frame_are_not_set_back` |

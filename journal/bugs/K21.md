@@ -8,6 +8,6 @@
 
 **Fix.** The excuse is gone from both. No campaign seed of 1,500 needed it.
 
-**Left.** What a rejoined node fetches is in no history, a babbler's removal has no limit in the interface, and at most 16 sets of crosswise choices are tried.
+**Left.** A babbler's removal has no limit in the interface. [Fetches](checker-does-not-judge-fetches.md) and [crosswise choices](many-crosswise-choices-give-a-false-alarm.md) have entries of their own.
 
 **Test.** `Agreement.CatchesAMemberThatNeverDeliversTheLastPositionAlthoughNobodyAcceptedIt`, which asserted the excuse and now asserts the breach.

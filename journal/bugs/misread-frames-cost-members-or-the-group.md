@@ -13,10 +13,12 @@
 4. A false alarm. A frame is read as the one that follows it on the wire. With slow software, `Engine::take_aftermath` records that true frame before it reports the misreading. `Recorder::add_garbled` then expects the count after it, and grants no excuse.
 
 **Cures to try.** For 1 and 2 the promises would have to excuse more: exclusions where a restart is excused, and a part that passes the checks of its own frame. In the core, 2 needs a check in every part.
-For 3, let a joiner abstain in a carry. For 4, keep each stream's last two frames with their times, and use the newest that ended before the misread one.
+For 3, let a joiner abstain in a carry.
+
+**Fix of 4.** The engine now records frames and misreadings in the order of the wire.
 
 **Wrong guesses.** Other bytes in a short message, read by any set of three computers, broke no promise. Nor did they while one computer stayed dead, paused, cut off or gone.
 In some runs the flips only made their readers destroy the frame, no node was marked as misled, and a healthy one was still excluded. Those are not traced.
 
 **Tests.** `MisreadCosts.AMisreadingThatIsRepairedStillExcludesHealthyNodes`, `MisreadCosts.OnePartOfALongMessageStillRestartsTheGroup`,
-`MisreadCosts.OneComputersMisreadingStillRestartsTheGroupWhileAnotherRejoins` and `MisreadCosts.AFrameThatIsReadAsTheVeryNextStillExcusesNoRestart`.
+`MisreadCosts.OneComputersMisreadingStillRestartsTheGroupWhileAnotherRejoins` and `MisreadCosts.AFrameThatIsReadAsTheVeryNextExcusesARestart`.

@@ -20,6 +20,8 @@
 namespace kestrel::record {
 
 using Position = std::uint64_t;
+// By node: its disk surely has an entry that ends here, or a later one.
+using SavedEnds = std::array<Position, kMaxNodes>;
 
 inline constexpr StreamId kViewStream = 0xFFFF;
 inline constexpr StreamId kNoStream = 0xFFFF;
@@ -128,13 +130,16 @@ struct Holding {
                 // `end`
     read_back,  // it has read these, which it is about to drop or to lose with its disk
     lacked,     // it is about to drop these, and has not got them or cannot read them
+    // Of any node, which holds nothing by them.
+    fetched,  // its application was given these
+    skipped,  // a final replay has passed over these
   };
   Nanos at{};
   Position first = 0;
   Position end = 0;
   NodeId node = 0;
   Kind kind = Kind::written;
-  EntrySum sum{};  // read_back
+  EntrySum sum{};  // read_back, fetched
 
   KESTREL_SAVED(at, first, end, node, kind, sum);
 };

@@ -223,7 +223,11 @@ bool Playback::step() {
   // A frame that starts just before a chunk's end is stored in the next chunk.
   if (header->from > selection_.to + std::chrono::milliseconds(5)) return false;
   if (header->kind == ChunkKind::history) reached_ = header->to;
-  if (header->kind == ChunkKind::info) take_vehicle(chunks_->text());
+  if (header->kind == ChunkKind::info) {
+    // The first volume has no outline, and that of a copy which was resumed separately may not show it yet.
+    require_own(volume_ == whole_.volume || is_start_of_run(parse_run_info(chunks_->text()).lineage));
+    take_vehicle(chunks_->text());
+  }
   if (header->kind == ChunkKind::outline) take_outline();
   if (header->to >= selection_.from && place > std::pair(selection_.after.volume, selection_.after.bytes))
     pass_on(*header);
@@ -233,10 +237,16 @@ bool Playback::step() {
 void Playback::take_outline() {
   Outline outline;
   load_state(chunks_->columns()[0], outline);
-  const auto differs = std::ranges::mismatch(outline.lineage, reader_.info().lineage).in1;
-  if (outline.volume != volume_ || differs != outline.lineage.end() || outline.starts.empty())
-    throw_damaged(fmt::format("{} is of another run", volume_file({}, volume_).string()).c_str());
+  require_own(outline.volume == volume_ && is_start_of_run(outline.lineage) && !outline.starts.empty());
   take_vehicle(outline.starts.back().info);
+}
+
+bool Playback::is_start_of_run(const Lineage& lineage) const {
+  return std::ranges::mismatch(lineage, reader_.info().lineage).in1 == lineage.end();
+}
+
+void Playback::require_own(bool is_own) const {
+  if (!is_own) throw_damaged(fmt::format("{} is of another run", volume_file({}, volume_).string()).c_str());
 }
 
 void Playback::take_vehicle(std::string_view info) {

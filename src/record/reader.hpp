@@ -42,7 +42,7 @@ struct ResumePoint {
   // The last end of a part at which the nodes' clocks were recorded, or else time 0.
   Nanos last_end{};
   Nanos clock_at_last_end{};
-  NodeSet old_disks = 0;  // that have been put back by hand since. The record alone does not tell.
+  SavedEnds saved_ends{};  // the checker has to fill these in
 
   // When the power may return, if a disk was last written in that second. A backup of a running vehicle can
   // have disks that were copied long after its record.
@@ -102,6 +102,8 @@ class Playback {
   void pass_on(const ChunkHeader& header);
   void pass_on_checkpoint();
   void take_outline();
+  [[nodiscard]] bool is_start_of_run(const Lineage& lineage) const;
+  void require_own(bool is_own) const;
   void take_vehicle(std::string_view info);
 
   const Reader& reader_;

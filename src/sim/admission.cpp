@@ -71,7 +71,6 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     const fs::path disk = disk::disk_folder(options.folder, node);
     const auto [kinship, last] = store::require_kin(disk, info.lineage);
     highest[node] = last;
-    if (last && !by_hand) admission.disk_ends[node] = *last + 1;
     if (kinship == store::Kinship::blank) return;
     if (kinship == store::Kinship::unmarked) {
       parts.add(disk, info.vehicle);

@@ -34,12 +34,11 @@ class DiskRoll {
 struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
-  DiskRoll roll{};                                 // still to be heard, if launchers are started by hand
-  store::KnownEras eras{};                         // to hold their disks against
-  vehicle::Vehicle earlier{};                      // likewise
-  std::chrono::seconds disks_date{};               // the latest in the run's folder
-  record::Position log_from = 0;                   // where a retention limit has cut the log there
-  std::map<NodeId, record::Position> disk_ends{};  // of the entries on each disk there that has any
+  DiskRoll roll{};                    // still to be heard, if launchers are started by hand
+  store::KnownEras eras{};            // to hold their disks against
+  vehicle::Vehicle earlier{};         // likewise
+  std::chrono::seconds disks_date{};  // the latest in the run's folder
+  record::Position log_from = 0;      // where a retention limit has cut the log there
 };
 
 // They differ at most in their programs.

@@ -37,8 +37,8 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
   engine.on_medium = std::bind_front(&Injector::on_medium, this);
 }
 
-void Injector::boot(const std::vector<Fault>& faults, NodeSet old_disks) {
-  const NodeSet absent = vehicle_.all_nodes() & ~start(vehicle_.all_nodes(), old_disks);
+void Injector::boot(const std::vector<Fault>& faults) {
+  const NodeSet absent = vehicle_.all_nodes() & ~start(vehicle_.all_nodes());
   for_each_node(absent, [&](NodeId node) { recorder_.add({.kind = FaultKind::crash, .node = node}); });
   for_each_node(absent & ~vehicle_.retired_nodes(),
                 [&](NodeId node) { tell_mishap(FaultKind::crash, node); });

@@ -34,6 +34,11 @@ class BlockDigests {
     const auto next = held_.upper_bound(position);
     return next != held_.begin() && position < std::prev(next)->second;
   }
+  // The lowest from there on, or the highest position of all.
+  [[nodiscard]] record::Position next_held(record::Position from) const {
+    const auto next = held_.upper_bound(from);
+    return holds(from) ? from : next == held_.end() ? ~record::Position{0} : next->first;
+  }
   [[nodiscard]] bool begins_span(record::Position position) const { return span_of(position) == position; }
   // Between two of these it holds nothing, or can compare all that lies there.
   [[nodiscard]] std::set<record::Position> cuts() const;

@@ -40,7 +40,7 @@ void Checker::advance(Nanos to) {
   if (readings_.size() == 1 && readings_.front()->advance(to)) [[likely]]
     return;
   for (Nanos choice = next_choice(to); choice != kNever; choice = next_choice(to)) {
-    keep_best(kMostReadings / 2);
+    keep_best(kMostReadings / 2, true);
     for (std::size_t index = readings_.size(); index-- > 0;) readings_.push_back(readings_[index]->fork());
     chosen_at_ = choice;
   }
@@ -57,9 +57,18 @@ Nanos Checker::next_choice(Nanos to) {
   return arrived ? kNever : readings_.front()->situation().now();
 }
 
-void Checker::keep_best(std::size_t count) {
-  if (readings_.size() <= count) return;
+void Checker::keep_best(std::size_t count, bool and_restless) {
+  if (readings_.size() <= count + (and_restless ? kBusCount : 0)) return;
   std::ranges::stable_sort(readings_, {}, rank);
+  // A message is judged long after the choices that it has lived through. What excuses it is that a node was
+  // cut off at some time in between, which is likeliest where the choice has changed most often.
+  for (BusId bus = 0; and_restless && bus < kBusCount; ++bus) {
+    const auto rest = std::span(readings_).subspan(count++);
+    std::swap(rest.front(), *std::ranges::max_element(rest, {}, [bus](const auto& reading) {
+                return std::pair(reading->verdict().violations() == 0,
+                                 reading->situation().crosswise().changes_ending_on(bus));
+              }));
+  }
   readings_.resize(count);
 }
 
@@ -123,13 +132,9 @@ const BlockDigests& Checker::accepted() const { return readings_.front()->accept
 
 const BlockDigests& Checker::delivered() const { return readings_.front()->delivered(); }
 
-// What a crash or a kill has cost a disk is not known until its computer starts again.
-bool Checker::has_gone_back(NodeId node, record::Position end) const {
-  const Reading& any = *readings_.front();
-  const Health& health = any.situation().health();
-  return any.verdict().finished && !contains(health.disabled | health.bad_disks, node) &&
-         any.refill().has_gone_well_past(node, end);
-}
+const record::SavedEnds& Checker::saved_ends() const { return readings_.front()->syncs().ends(); }
+
+bool Checker::has_seen_real_damage() const { return readings_.front()->syncs().has_seen_real_damage(); }
 
 Verdict Checker::finish(const RecoveredLog& log) {
   tell_of_scarcity({});

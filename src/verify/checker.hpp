@@ -55,9 +55,9 @@ class Checker final : public record::Observer {
   [[nodiscard]] const BlockDigests& accepted() const;
   // Likewise what has been delivered, once it has finished without a log.
   [[nodiscard]] const BlockDigests& delivered() const;
-  // At the end of a part: whether a disk whose entries end there can only be an older copy of that
-  // computer's.
-  [[nodiscard]] bool has_gone_back(NodeId node, record::Position end) const;
+  [[nodiscard]] const record::SavedEnds& saved_ends() const;
+  // A disk has lost what it had synced, and no injected fault explains that.
+  [[nodiscard]] bool has_seen_real_damage() const;
   // Call once, after the last event.
   [[nodiscard]] Verdict finish(const RecoveredLog& log);
 
@@ -67,7 +67,7 @@ class Checker final : public record::Observer {
   void advance(Nanos to);
   // Advances every reading. Returns where they stopped short for a choice, or kNever.
   Nanos next_choice(Nanos to);
-  void keep_best(std::size_t count);
+  void keep_best(std::size_t count, bool and_restless = false);
 
   std::vector<std::unique_ptr<Reading>> readings_;
   std::vector<record::Part> parts_;

@@ -23,7 +23,8 @@ Nanos Crosswise::follow(Nanos now, bool crosswise, const Cuts& cuts, FreeRestart
 }
 
 void Crosswise::keep(BusId bus) {
-  kept_ = bus;
+  changes_ += bus != last_kept_ ? 1 : 0;
+  kept_ = last_kept_ = bus;
   must_choose_ = false;
 }
 

@@ -21,6 +21,8 @@ class Crosswise {
   // The product may keep either segment, and may choose again when the cuts change.
   [[nodiscard]] bool must_choose() const { return must_choose_; }
   void keep(BusId bus);
+  // How often the choice has changed, if that was the last, and otherwise -1.
+  [[nodiscard]] std::int64_t changes_ending_on(BusId bus) const { return bus == last_kept_ ? changes_ : -1; }
   // The buses whose segments count.
   [[nodiscard]] BusSet usable() const { return kept_ ? bus_bit(*kept_) : kBothBuses; }
   [[nodiscard]] bool unsettled() const { return since_ && !kept_; }
@@ -28,7 +30,8 @@ class Crosswise {
   // The last instant at which the buses were crosswise, or kNever while they are.
   [[nodiscard]] Nanos ended() const { return since_ ? kNever : ended_; }
 
-  KESTREL_SAVED_EXCEPT((settling_), since_, ended_, grace_until_, cuts_, kept_, must_choose_);
+  KESTREL_SAVED_EXCEPT((settling_), since_, ended_, grace_until_, cuts_, kept_, last_kept_, changes_,
+                       must_choose_);
 
  private:
   [[nodiscard]] Nanos removable_until() const { return since_ ? *since_ + settling_ : grace_until_; }
@@ -39,6 +42,8 @@ class Crosswise {
   Nanos grace_until_ = kLongAgo;
   Cuts cuts_;
   std::optional<BusId> kept_;
+  BusId last_kept_ = 0;
+  std::int64_t changes_ = 0;
   bool must_choose_ = false;
 };
 

@@ -10,9 +10,15 @@ Durability::Durability(CheckContext& context)
 
 void Durability::on_holding(const record::Holding& holding, const Copies& copies) {
   using enum record::Holding::Kind;
-  if (holding.kind == read_back) {
+  if (holding.kind == read_back || holding.kind == fetched) {
     read_backs_.push_back(holding);
     judge_read_backs(delivered_end_);
+  } else if (holding.kind == skipped) {
+    if (const record::Position first = accepted_.next_held(holding.first); first < holding.end) {
+      report(Promise::durability, "replay-incomplete", {1, first},
+             context_->name(holding.node) + "'s final replay lacked the message that was accepted",
+             holding.at);
+    }
   } else if (holding.kind == lacked) {
     lost_.on_lacked(holding);
   } else if (holding.kind == inventory) {
@@ -79,6 +85,10 @@ void Durability::forget_dropped(const record::Holding& dropped) {
 void Durability::judge_read_backs(record::Position up_to) {
   for (; !read_backs_.empty() && read_backs_.front().end <= up_to; read_backs_.pop_front()) {
     record::Holding read = read_backs_.front();
+    if (read.kind == record::Holding::Kind::fetched) {
+      judge_fetched(read);
+      continue;
+    }
     record::Holding& earlier = disks_[read.node].uncompared;
     if (earlier.end == read.first && !delivered_.begins_span(read.first)) {
       read.first = earlier.first;
@@ -92,6 +102,16 @@ void Durability::judge_read_backs(record::Position up_to) {
     if (changed->exact && accepted_.holds(changed->first))
       report(Promise::durability, "changed", *changed, held + "accepted", read.at);
   }
+}
+
+void Durability::judge_fetched(const record::Holding& fetched) {
+  const auto changed = delivered_.compare(fetched.first, fetched.end, fetched.sum);
+  changed ? report_fetched(fetched, *changed) : fetched_.add(fetched);
+}
+
+void Durability::report_fetched(const record::Holding& fetched, const BlockDigests::Discrepancy& found) {
+  report(Promise::agreement, "fetch-differs", found,
+         context_->name(fetched.node) + " fetched something other than what the log has", fetched.at);
 }
 
 void Durability::on_delivered(record::Position position, const record::HistoryEntry& entry) {
@@ -143,13 +163,16 @@ void Durability::finish(const RecoveredLog& log) {
   judge_read_backs(~record::Position{0});
   context_->verdict.had_disks = static_cast<bool>(log.scan);
   if (!log.scan) return;
-  context_->verdict.dropped_unread = disks_.empty() && log.retained_from > delivered_first_;
+  record::Position read_to = delivered_first_;
+  for (const auto& [node, disk] : disks_) read_to = std::max(read_to, disk.limit);
+  context_->verdict.dropped_unread = log.retained_from > read_to;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;
   record::Position last_hole = 0;
   record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
+  fetched_.begin_scan();
   log.scan([&](record::Position position, const record::HistoryEntry& entry) {
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;
     // The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept.
@@ -162,10 +185,14 @@ void Durability::finish(const RecoveredLog& log) {
       last_hole = *skipped;
       skipped.reset();
     }
+    if (previous != position) fetched_.on_logged(position, entry);
     previous = position;
     accepted_.compare(position, entry);
     delivered_.compare(position, entry);
   });
+  for (const record::Holding& span : fetched_.end_scan())
+    report_fetched(span, {1, span.first, span.end == span.first + 1});
+  context_->verdict.fetched_uncompared = fetched_.uncompared();
   if (log.retained_earlier && log.retained_now && promised_from == log.retained_from) {
     promised_from = log.retained_now();
     if (last_hole < promised_from) holes = {};

@@ -1,10 +1,11 @@
 // Every accepted message is on the disks at its position, and the disks hold nothing else there. The
 // disks are read when the run ends. What leaves one sooner is judged as it goes, by what its computer read
-// back.
+// back. So is what nodes fetch from them.
 #pragma once
 
 #include "verify/block_digests.hpp"
 #include "verify/check_context.hpp"
+#include "verify/fetched_spans.hpp"
 #include "verify/losses.hpp"
 #include "verify/recovered_log.hpp"
 #include "verify/young_accepts.hpp"
@@ -25,7 +26,7 @@ class Durability {
   void finish(const RecoveredLog& log);
 
   KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,
-                       lost_, disks_, read_backs_);
+                       lost_, disks_, read_backs_, fetched_);
 
  private:
   struct Disk {
@@ -41,6 +42,8 @@ class Durability {
   void judge_drop(const record::Holding& dropped, const Copies& copies);
   void forget_dropped(const record::Holding& dropped);
   void judge_read_backs(record::Position up_to);
+  void judge_fetched(const record::Holding& fetched);
+  void report_fetched(const record::Holding& fetched, const BlockDigests::Discrepancy& found);
   // Where the log must begin at the latest.
   [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
@@ -55,7 +58,8 @@ class Durability {
   std::deque<record::Position> drops_;  // the latest retention limits that disks have set
   Losses lost_;
   std::map<NodeId, Disk> disks_;
-  std::deque<record::Holding> read_backs_;  // waiting for their entries to reach delivered_
+  std::deque<record::Holding> read_backs_;  // and fetches, waiting for their entries to reach delivered_
+  FetchedSpans fetched_;
 };
 
 }  // namespace kestrel::verify

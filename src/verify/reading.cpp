@@ -81,6 +81,7 @@ std::unique_ptr<Reading> Reading::copy() const {
   other->membership_ = membership_;
   other->leavers_ = leavers_;
   other->refill_ = refill_;
+  other->syncs_ = syncs_;
   other->gateways_ = gateways_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
@@ -147,7 +148,10 @@ void Reading::on_event(const record::Event& event) {
 
 void Reading::on_delivery(const record::Delivery& delivery) {
   gateways_.on_delivery(delivery);
-  if (keeps_log_) refill_.on_delivery(delivery);
+  if (keeps_log_) {
+    refill_.on_delivery(delivery);
+    syncs_.on_delivery(delivery, context_);
+  }
   leavers_.on_delivery(delivery);
   deliveries_->on_delivery(delivery);
 }
@@ -179,6 +183,7 @@ void Reading::on_fault(const record::Fault& fault) {
   membership_.on_fault(fault);
   if (!keeps_log_) return;
   refill_.on_fault(fault);
+  syncs_.on_fault(fault);
   if (disks_harmed(fault) != 0) durability().on_replaced(disks_harmed(fault), refill_.copies());
 }
 
@@ -195,6 +200,10 @@ void Reading::end_part(Nanos at) {
 
 void Reading::on_holding(const record::Holding& holding) {
   if (!keeps_log_) return;
+  if (holding.kind == record::Holding::Kind::inventory) {
+    refill_.catch_up();
+    syncs_.on_inventory(holding, refill_.copies());
+  }
   if (holding.kind == record::Holding::Kind::dropped) {
     refill_.catch_up();
     durability().on_holding(holding, refill_.copies());

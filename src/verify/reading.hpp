@@ -10,6 +10,7 @@
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
+#include "verify/sure_syncs.hpp"
 
 namespace kestrel::record {
 class StateLoader;
@@ -47,14 +48,14 @@ class Reading {
   void on_end(const record::RunEnd& end);
   void finish(Nanos end, const RecoveredLog& log);
 
-  [[nodiscard]] const Refill& refill() const { return refill_; }
+  [[nodiscard]] const SureSyncs& syncs() const { return syncs_; }
   [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
   [[nodiscard]] const BlockDigests& accepted() const;
   [[nodiscard]] const BlockDigests& delivered() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
-                       gateways_, refill_, next_sweep_);
+                       gateways_, refill_, syncs_, next_sweep_);
 
  private:
   void end_part(Nanos at);
@@ -68,6 +69,7 @@ class Reading {
   Membership membership_{context_};
   Leavers leavers_{context_, submits_};
   Refill refill_{context_};
+  SureSyncs syncs_{context_.vehicle.computers()};
   Gateways gateways_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;

@@ -26,8 +26,6 @@ class Refill {
   [[nodiscard]] Nanos next_due() const { return next_due_; }
   // As of the last call of catch_up(), which each fault and most holdings make.
   [[nodiscard]] const Copies& copies() const { return copies_; }
-  // Whether that computer has synced more from that position on than can still have been waiting for a sync.
-  [[nodiscard]] bool has_gone_well_past(NodeId node, record::Position position) const;
   // Brings those up to now, as things stood until now.
   void catch_up();
 

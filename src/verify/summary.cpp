@@ -256,6 +256,8 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
   if (verdict[Promise::durability].claimed && !verdict.had_disks)
     gaps.emplace_back("the disks, which were not at hand");
   if (verdict.dropped_unread) gaps.emplace_back("what the disks held of the messages that they have dropped");
+  if (verdict.fetched_uncompared != 0)
+    gaps.push_back(fmt::format("the contents of {} entries that were fetched", verdict.fetched_uncompared));
   if (verdict.uncompared != 0) {
     gaps.push_back(fmt::format(
         "the contents of the log's oldest {} messages, since their neighbours are gone", verdict.uncompared));

@@ -132,7 +132,8 @@ struct Verdict {
   bool dropped_unread = false;  // the disks have dropped entries, and the record does not say what those were
   Refills refills;
   bool had_disks = false;
-  std::uint64_t uncompared = 0;      // entries on them: see BlockDigests
+  std::uint64_t uncompared = 0;          // entries on them: see BlockDigests
+  std::uint64_t fetched_uncompared = 0;  // see FetchedSpans
   std::vector<record::Gap> dropped;  // from the record, once judged. Whoever has the record fills this in.
   NodeSet plans_refused = 0;         // nodes that found that the group has another plan
   Load load{};
@@ -159,8 +160,8 @@ struct Verdict {
   KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, chains,
                        max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
-                       unrecorded, dropped_unread, refills, had_disks, uncompared, plans_refused, load,
-                       finished, end, program_failures);
+                       unrecorded, dropped_unread, refills, had_disks, uncompared, fetched_uncompared,
+                       plans_refused, load, finished, end, program_failures);
 };
 
 }  // namespace kestrel::verify

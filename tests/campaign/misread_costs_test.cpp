@@ -99,15 +99,15 @@ TEST(MisreadCosts, OneComputersMisreadingStillRestartsTheGroupWhileAnotherRejoin
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarts, 0), "restarts");
 }
 
-// A false alarm. The true frame is recorded before the misreading is, whose count then seems to be stale.
-TEST(MisreadCosts, AFrameThatIsReadAsTheVeryNextStillExcusesNoRestart) {
+// With slow software, the wire has carried the true frame too before it tells of the misreading.
+TEST(MisreadCosts, AFrameThatIsReadAsTheVeryNextExcusesARestart) {
   sim::Job job = three_computers("reaction_us = 500");
   job.vehicle.classes.front().deadline = 14ms;  // so that no message waits for its sender's life-sign
   int restarts = 0;
   // The plan decides which of the two goes first.
   for (const auto& [sent, read] : {std::pair{kOfImu, kOfGyro}, std::pair{kOfGyro, kOfImu}})
     restarts += costs_of(job, sent, read, kA | kB | kC)["order/needless-restart"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarts, 0), "restarts");
+  EXPECT_EQ(restarts, 0);
 }
 
 }  // namespace

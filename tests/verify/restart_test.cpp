@@ -1,6 +1,4 @@
 // Misled nodes, computers that are behind, crosswise buses, and which restarts of the group these excuse.
-#include <gtest/gtest-spi.h>
-
 #include "story.hpp"
 
 namespace kestrel::verify {
@@ -213,7 +211,7 @@ TEST(Crosswise, EachTimeHasItsOwnChoice) {
 }
 
 // The imu's message is late, which only a short choice of the other segment excuses.
-Story excused_after(int earlier_choices) {
+Story excused_among(int earlier_choices, int later_choices, bool in_flight = true) {
   Story story = begun();
   story.fault(FaultKind::link_down, kImu, kBusB);
   story.fault(FaultKind::link_down, kSun, kBusA);
@@ -225,7 +223,9 @@ Story excused_after(int earlier_choices) {
   for (int choice = 0; choice < earlier_choices; choice += 2) change_the_cuts_twice();
   story.send(kRate, 500us, false);
   const Nanos submitted = story.now;
-  change_the_cuts_twice();
+  if (in_flight) change_the_cuts_twice();
+  story.now = submitted + 4ms;
+  for (int choice = 0; choice < later_choices; choice += 2) change_the_cuts_twice();
   story.now = submitted;
   story.send(kRate, 3ms, true);
   story.excluded(kSun);
@@ -234,9 +234,12 @@ Story excused_after(int earlier_choices) {
   return story;
 }
 
-TEST(Crosswise, ManyChoicesStillGiveAFalseAlarm) {
-  EXPECT_THAT(excused_after(0).breaches(), IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(excused_after(10).breaches(), IsEmpty()), "excused_after");
+TEST(Crosswise, ManyChoicesGiveNoFalseAlarm) {
+  for (const int earlier : {0, 2, 10, 40}) {
+    for (const int later : {0, 2, 10, 40})
+      EXPECT_THAT(excused_among(earlier, later).breaches(), IsEmpty()) << earlier << ", " << later;
+  }
+  EXPECT_THAT(excused_among(10, 0, false).breaches(), Not(IsEmpty()));
 }
 
 TEST(Crosswise, ANodeOfTheKeptSegmentMayLoseItsMembershipOnlyAtFirst) {

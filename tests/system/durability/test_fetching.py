@@ -6,8 +6,8 @@ import tomllib
 
 import cases
 import pytest
-from known import known_breach
 from runs import json_lines
+from stored import forge_entry
 
 VEHICLE = """
 bound = {crashes = 1}
@@ -97,16 +97,16 @@ def test_a_final_replay_is_the_log(fetch, faults):
     assert len(answer["entries"]) > 60
 
 
-@pytest.mark.known_failure("no line of a history has a fetch, so the checker cannot judge one")
-def test_the_history_shows_what_was_fetched(fetch, history_of, tmp_path):
-    answer, _ = fetch("replay(0, end)", 0.8, crash("panel", 200, 10))
-    fetched = {position for position, _ in answer["entries"]}
-    shown = {
-        line.get("pos") for line in history_of(tmp_path / "run", "--node", "panel") if line.get("life") == 2
-    }
-    assert fetched
-    with known_breach():
-        assert fetched <= shown
+@pytest.mark.parametrize("call, wrong", [("replay(0, end)", True), ("replay(40, end)", False)])
+def test_the_checker_judges_what_was_fetched(fetch, kestrel, failures_of, environment, tmp_path, call, wrong):
+    fetch(call, 0.8, crash("panel", 200, 10))
+    for segment in tmp_path.glob("run/disks/*/00000000.klog"):
+        position = forge_entry(segment)
+    resume = "run", "vehicle.toml", "--resume", "--duration", 1, "--out", "run"
+    failed = failures_of(kestrel(*resume, cwd=tmp_path, env=environment, status=1), tmp_path / "run")
+    assert ("agreement/fetch-differs" in failed) == wrong
+    said = kestrel("check", tmp_path / "run", status=1).stdout
+    assert (f"panel fetched something other than what the log has at position {position}" in said) == wrong
 
 
 def test_a_replay_across_a_restart_is_provisional_while_a_computer_is_missing(fetch):

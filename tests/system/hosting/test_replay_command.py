@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 
 import pytest
 from running import Running, eventually
@@ -204,3 +205,31 @@ def test_a_run_of_an_earlier_release_is_repeated_with_a_remark(kestrel, root, ag
     record = sorted(root.glob("tests/released/**/record.kr"))[0]
     assert "another version" in kestrel("replay", record.parent, "--out", again).stderr
     assert summary_of(again)["seed"] == json.loads(kestrel("check", record.parent, "--json").stdout)["seed"]
+
+
+def test_a_disk_that_is_damaged_between_two_parts_makes_the_replay_inexact(kestrel, six, again, tmp_path):
+    run = "run", six, "--in-process", "--duration", 0.5, "--out", tmp_path / "run"
+    kestrel(*run)
+    with open(tmp_path / "run/disks/node-01/00000000.klog", "r+b") as segment:
+        segment.seek(5000)
+        segment.write(b"damage")
+    kestrel(*run, "--resume")
+    assert "# inexact" in summary_of(tmp_path / "run")["replay"]
+    assert "may differ" in kestrel("replay", tmp_path / "run", "--out", again).stderr
+
+
+def test_a_plant_that_is_killed_from_outside_makes_the_replay_inexact(binary, six, environment, tmp_path):
+    run = tmp_path / "run"
+    plant = '\n[plant]\nprogram = ["./plant.py"]\nstep_ms = 10\ninputs = ["valve"]\noutputs = ["level"]\n'
+    (vehicle := tmp_path / "vehicle.toml").write_text(six.read_text() + plant)
+    still = "class Still(kestrel.Plant):\n    def on_step(self, span_ns): pass\n"
+    (tmp_path / "plant.py").write_text(f"#!{sys.executable}\nimport kestrel\n{still}kestrel.run(Still())\n")
+    (tmp_path / "plant.py").chmod(0o755)
+    arguments = ["run", vehicle, "--duration", 3600, "--realtime", "--out", run]
+    with Running(binary, arguments, run, tmp_path / "log", environment) as running:
+        running.run_on(0.01)
+        os.kill(running.pids()["plant"], signal.SIGKILL)
+        running.run_on(0.1)
+        running.process.terminate()
+        running.wait(1)
+    assert "# inexact" in summary_of(run)["replay"]

@@ -47,15 +47,23 @@ def vehicle(heater):
     return vehicle
 
 
+def test_its_submits_keep_their_deadline(kestrel, vehicle, environment, tmp_path):
+    kestrel("run", vehicle, "--duration", 0.7, "--out", tmp_path / "run", env=environment)
+
+
 @pytest.mark.known_failure(
     "the wait for a wake can outlast a deadline", "timeliness/deadline", "timeliness/flagged-late"
 )
-def test_its_submits_keep_their_deadline(kestrel, failures_of, vehicle, environment, tmp_path):
-    result = kestrel(
-        "run", vehicle, "--duration", 0.7, "--out", tmp_path / "run", env=environment, status=None
-    )
+def test_its_first_submit_keeps_its_deadline_too(kestrel, failures_of, vehicle, environment, tmp_path):
+    late, text = [], vehicle.read_text()
+    for offset_ms in range(100, 700, 47):
+        vehicle.write_text(text.replace("offset_ms = 100", f"offset_ms = {offset_ms}"))
+        run = "run", vehicle, "--duration", 0.7, "--out", tmp_path / "run"
+        failures_of(kestrel(*run, env=environment, status=None), tmp_path / "run")
+        late.append(json.loads((tmp_path / "run/summary.json").read_text())["late"])
+    assert max(late) <= 1
     with known_breach():
-        assert not failures_of(result, tmp_path / "run")
+        assert not any(late)
 
 
 @pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])

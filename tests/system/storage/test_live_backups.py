@@ -114,8 +114,20 @@ def test_a_wrong_entry_that_was_dropped_after_the_record_broke_off_is_found(kest
     assert not segment.exists()
     os.truncate(out / "record.kr", 2 * first_part)
     checked = kestrel("check", out, status=None)
+    assert "Not judged" in checked.stdout and "messages that they have dropped" in checked.stdout
     with known_breach():
         assert checked.returncode == 1
+
+
+def test_drops_past_the_records_end_are_called_not_judged_although_earlier_ones_were(
+    kestrel, six, held, tmp_path
+):
+    (vehicle := tmp_path / "limited.toml").write_text(
+        six.read_text() + "\n[hardware]\ndisk_retention_s = 2\n"
+    )
+    copy = held(vehicle, 41)
+    copy(21, "record.kr", "injections.jsonl", "id")
+    assert "messages that they have dropped" in kestrel("check", copy(40, "disks")).stdout
 
 
 def test_a_history_shows_how_its_parts_ended(kestrel, six, held, history_of, tmp_path):
@@ -135,3 +147,15 @@ def test_a_history_shows_how_its_parts_ended(kestrel, six, held, history_of, tmp
         )
         kestrel("check", "--history", file, "--vehicle", six, status=status)
     assert (killed["part_finished"], finished["part_finished"]) == (False, True)
+
+
+@pytest.mark.parametrize("volume", [0, 1])
+def test_another_runs_volume_is_not_taken_back(kestrel, six, held, tmp_path, volume):
+    backup = held(six, 6, "--keep", 16)(5, "record.kr", "injections.jsonl", "id", "disks")
+    run = "run", six, "--in-process", "--keep", 16, "--duration"
+    kestrel(*run, 3, "--resume", "--out", backup)
+    kestrel(*run, 5, "--seed", 7, "--out", tmp_path / "other")
+    shutil.copy(tmp_path / f"other/record.d/{volume:08}.kr", backup / "record.d")
+    span = "--from-ms", 2000 * volume + 1000, "--to-ms", 2000 * volume + 1100
+    said = kestrel("history", backup, *span, status=2)
+    assert said.stdout == "" and f"{volume:08}.kr is of another run" in said.stderr

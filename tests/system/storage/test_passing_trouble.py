@@ -1,12 +1,16 @@
 """Trouble with a run's files that passes, or that its operator makes."""
 
+import json
+import os
 import shutil
+import signal
 
 import pytest
-from known import known_breach
 from preload import preload
 from running import Running
 from runs import summary_of
+from spread import await_life
+from stored import spread, swap
 
 QUICK = ["--in-process", "--duration"]
 
@@ -52,7 +56,6 @@ def test_a_disk_that_was_put_back_by_hand_is_recorded_as_old(kestrel, six, histo
     assert [line.get("disk") for line in history_of(out, "--event", "fault")].count("old") == 1
 
 
-@pytest.mark.known_failure("the record does not know what a crash has left on a disk")
 def test_a_disk_that_was_put_back_while_its_computer_was_down_is_recorded_as_old(
     kestrel, six, history_of, tmp_path
 ):
@@ -74,5 +77,47 @@ def test_a_disk_that_was_put_back_while_its_computer_was_down_is_recorded_as_old
     shutil.copytree(tmp_path / "copy", disk)
     kestrel("run", six, *QUICK, 0.5, "--resume", "--out", out)
     disks = [line.get("disk") for line in history_of(out, "--event", "fault", "--node", "fc-a")]
-    with known_breach():
-        assert disks[-1] == "old"
+    assert disks[-1] == "old"
+
+
+def found_disks(history_of, run):
+    """What each computer's last restart has found."""
+    restarts = [line for line in history_of(run, "--event", "fault") if line["kind"] == "restart"]
+    found = {line["node"]: line.get("disk") for line in restarts}
+    return [found[name] for name in ("fc-a", "fc-b", "fc-c")]
+
+
+def test_a_disk_that_was_put_back_on_a_rig_is_recorded_as_old(binary, six, history_of, tmp_path):
+    spread(binary, six, tmp_path)
+    shutil.copytree(tmp_path / "rig-1", tmp_path / "copy")
+    spread(binary, six, tmp_path, "--resume", duration_s=0.2)
+    swap(tmp_path / "rig-1", tmp_path / "copy")
+    spread(binary, six, tmp_path, "--resume")
+    assert found_disks(history_of, tmp_path / "run") == ["old", "kept", "kept"]
+
+
+@pytest.mark.parametrize("killed", [False, True], ids=["during a part", "after a kill"])
+def test_a_copy_from_the_same_part_is_recorded_as_old(kestrel, binary, six, history_of, tmp_path, killed):
+    out = tmp_path / "run"
+    with Running(
+        binary, ["run", six, *QUICK, 3600, "--realtime", "--out", out], out, tmp_path / "log"
+    ) as run:
+        run.run_on(0.1)
+        shutil.copytree(out / "disks", tmp_path / "copy/disks")
+        run.run_on(1)
+        if killed:
+            os.kill(json.loads((out / "pids.json").read_text())["bus"], signal.SIGKILL)
+        else:
+            for node in "fc-a", "fc-b", "fc-c":
+                kestrel("inject", out, "crash", f"node={node}")
+                run.run_on(0.05)
+                if node == "fc-a":
+                    swap(out, tmp_path / "copy")
+                kestrel("inject", out, "restart", f"node={node}")
+                await_life(run, node, 2)
+            run.process.terminate()
+        run.process.wait()
+    if killed:
+        swap(out, tmp_path / "copy")
+        kestrel("run", six, *QUICK, 0.2, "--resume", "--out", out)
+    assert found_disks(history_of, out) == ["old", "kept", "kept"]
