@@ -39,3 +39,12 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | A resumed live backup is excused | Fixed by another developer: Timeliness is then `not judged`. | `test_disks_that_were_copied_one_after_another_resume_without_a_breach` |
 | K20: an export without its votes; a sender's pause | Open. A listener hears the same as from computers that pause, or from a sender that is slow. | expected to fail: `test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message`, `test_a_capture_is_not_blamed_for_a_senders_pause` |
 | K73: unrelated clocks | Without a shared frame nothing gives their offset. The remark [now says so](bugs/decode-invents-a-clock-skew.md). | `test_unrelated_clocks_that_share_no_frame_are_not_set_back` |
+
+## What would close K16
+
+None of these has been built.
+
+- **More decoys,** for the folders above the job's. Any number of them has an edge, and none can stand at an absolute path, since that is the worker's own.
+- **A link for each folder that was not listed,** whose time of access shows that a program went through it. That needs a mount that records such times, does not say which file was wanted, and would refuse programs that only write there.
+- **One short run on the submitter, compared with the worker's.** It would also notice variables and libraries, but only what shows within that run.
+- **Noting every lookup that fails,** by a seccomp filter, and asking the submitter whether it has those files. That alone covers every path, and would replace the decoys. A failure could then be shown only after the submitter has answered, and the filter can make a user's `open` return EINTR.
