@@ -11,12 +11,10 @@
 namespace kestrel::link {
 namespace {
 
-constexpr int kShellSignalBase = 128;
-
 // A wrapper script passes the signal on as a status.
 bool ended_from_outside(int status, bool wrapped) {
   if (!WIFSIGNALED(status) && !wrapped) return false;
-  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - kShellSignalBase;
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - os::kShellSignalBase;
   return std::ranges::count(os::kSignalsFromOutside, signal) != 0;
 }
 

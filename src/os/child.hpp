@@ -16,6 +16,8 @@ void die_with_parent(pid_t parent);
 
 // What an operator sends, as against what a program brings on itself.
 inline constexpr std::array kSignalsFromOutside{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT};
+// A shell exits with this plus the signal that ended its command.
+inline constexpr int kShellSignalBase = 128;
 
 class Child {
  public:

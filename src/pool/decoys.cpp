@@ -6,6 +6,8 @@
 
 #include <deque>
 #include <fstream>
+#include <thread>
+#include "provenance/provenance.hpp"
 
 namespace kestrel::pool {
 
@@ -71,21 +73,35 @@ void Decoys::lay_one(const std::string& file) {
   const fs::path decoy = decoy_of(file);
   std::error_code in_the_way;
   fs::create_directories(decoy.parent_path(), in_the_way);
-  // To run one reads it too. On the PATH, it would hide the worker's own program of that name.
-  const mode_t mode = folders_on_path_.contains(fs::path(file).parent_path()) ? S_IRUSR | S_IWUSR : S_IRWXU;
+  // To run one reads it too. On the PATH, it must not hide the worker's own program of that name.
+  const std::string name = decoy.filename();
+  const bool hides =
+      folders_on_path_.contains(fs::path(file).parent_path()) && provenance::on_path(name) != name;
+  const mode_t mode = hides ? S_IRUSR | S_IWUSR : S_IRWXU;
   const os::Fd made(::open(decoy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!made) return;
   os::checked(static_cast<int>(::write(made.get(), kBlank.data(), kBlank.size())), decoy.c_str());
   for (Watch* watch : {&uses_, &reads_}) watch->add(file, decoy);
 }
 
-std::vector<std::string> Decoys::take_reads() {
-  std::set<std::string> read = uses_.take_reads();
+bool Decoys::gather_reads() {
+  const std::size_t before = burst_.size();
+  burst_.merge(uses_.take_reads());
   for (const std::string& file : reads_.take_reads()) {
     std::string start(kBlank.size(), '\0');
     std::ifstream(decoy_of(file)).read(start.data(), std::ssize(start));
-    if (start == kBlank) read.insert(file);
+    if (start == kBlank) burst_.insert(file);
   }
+  return burst_.size() != before;
+}
+
+std::vector<std::string> Decoys::take_reads(const std::function<void()>& meanwhile) {
+  // A backup may come to the stranger's file first or last, so the reads are judged once they have ceased.
+  while (gather_reads()) {
+    meanwhile();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  std::set<std::string> read = std::exchange(burst_, {});
   // The next try must find them as this one did.
   for (const std::string& file : read) {
     std::error_code gone;

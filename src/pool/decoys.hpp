@@ -16,7 +16,8 @@ class Decoys {
   // Wherever there is no file yet.
   void lay(const Job& job);
   // The submitter's files whose decoys have been read since the last call, unless they were replaced first.
-  std::vector<std::string> take_reads();
+  // It calls `meanwhile` while it waits for more.
+  std::vector<std::string> take_reads(const std::function<void()>& meanwhile);
 
  private:
   // With one event for each file, the kernel's queue cannot overflow.
@@ -35,9 +36,12 @@ class Decoys {
 
   [[nodiscard]] std::filesystem::path decoy_of(const std::string& file) const;
   void lay_one(const std::string& file);
+  // False if there were no new ones.
+  bool gather_reads();
 
   const Workplace& place_;
   std::set<std::filesystem::path> folders_on_path_;
+  std::set<std::string> burst_;
   Watch uses_;
   Watch reads_;  // which also shows one after an append
 };

@@ -246,3 +246,20 @@ def test_a_fetch_during_a_replay_keeps_an_earlier_copy_that_reaches_further(make
     machine.start()
     fleet.await_roll(lambda vehicle: 0.2 < vehicle["time_s"] < 0.7)
     assert before and fetched_history() == before
+
+
+def test_a_campaign_repeats_a_seed_whose_plant_was_killed_behind_a_shell(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    rig = Rig(pool, 4)
+    rig.have(2, f"(signs / f'do-{{seed}}').unlink(); os._exit({128 + signal.SIGKILL})")
+    rig.expect_one_machines_results(rig.submit())
+
+
+def test_damage_from_before_a_resume_costs_no_flight(make_pool, monkeypatch):
+    fleet, _ = fleet_to_resume(make_pool, monkeypatch)
+    volume = fleet.out / "vehicle-001/record.d/00000000.kr"
+    os.truncate(volume, volume.stat().st_size // 2)
+    resume = fleet.pool.submit(*fleet.arguments, "--resume", name="resume")
+    resume.wait(0)
+    assert "replayed" not in resume.output()

@@ -1,7 +1,11 @@
 """A pool passes nothing that has failed, was cut short, or was not flown as one machine would fly it."""
 
+import contextlib
+import os
+import re
 import shutil
 import signal
+import time
 
 import pooled_fleets
 import pytest
@@ -161,6 +165,39 @@ def test_a_read_is_noticed_although_the_program_changes_the_file(make_pool, tmp_
     fleet.slow.unlink()
     fleet.command.wait(2)
     assert "f, which has not travelled" in fleet.command.output()
+
+
+def test_a_helper_beside_a_program_on_the_path_is_missed(make_pool, monkeypatch, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start()
+    pool.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
+    monkeypatch.setattr(pooled_fleets, "VEHICLE", pooled_fleets.VEHICLE.replace("./gauge.py", "gauge.py"))
+    (tmp_path / "site-limit").touch(0o755)
+    start = "import shutil; shutil.which('site-limit') and os.system('site-limit')"
+    Fleet(pool, "--vehicles", 1, start=start).slow.unlink()
+    eventually(
+        lambda: re.search("travelled|No promise", (tmp_path / "submit.log").read_text()), "its end", 300
+    )
+    assert "site-limit, which has not travelled" in (tmp_path / "submit.log").read_text()
+
+
+def test_backups_of_a_worker_do_not_end_its_part_in_a_job(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    rig = Rig(pool, 4)
+    for number in range(150):
+        (rig.folder / f"{number}.md").touch()
+    rig.hold(1)
+    submit = rig.submit()
+    rig.await_start(1)
+    for _ in range(2):
+        for file in *machine.folder.glob("jobs/*/files/**/*.md"), *machine.folder.glob("jobs/*/bait"):
+            with contextlib.suppress(FileNotFoundError):
+                file.read_bytes()
+            time.sleep(0.01)
+        time.sleep(4)
+    rig.hold()
+    rig.expect_one_machines_results(submit)
 
 
 def test_a_program_finds_the_files_that_it_only_tests_for(make_pool, tmp_path):
