@@ -86,7 +86,7 @@ Stall::Timeouts Stall::timeouts(const Channel& channel, const Stander& stander) 
   const Nanos waited = left_behind ? quiet : std::max(quiet + timing.beat, stuck + call_gap(timing));
   // While the buses keep dying, the others take longer than one call to stand.
   const Nanos latest =
-      stander.cut_off_at > moved_at_ ? stander.stood_at + kStallsForACarry * timing.stall : kLongAgo;
+      stander.cut_off_at > stander.stood_at ? stander.stood_at + kStallsForACarry * timing.stall : kLongAgo;
   return once_heard({stuck, std::min(waited, std::max(latest, at_the_latest(stuck)))}, channel, Stake::vote);
 }
 
