@@ -6,7 +6,7 @@
 
 **Cause.** No decoy on the PATH could be executed, so a search passed over it.
 
-**Fix.** Only those that would hide a program of the worker's cannot. The test also showed that the folder never went on the PATH if it was the working directory, since the program's copy there was taken for the worker's own.
+**Fix.** Only those that would hide a program of the worker's cannot.
 
 **Cost.** A decoy can be executed even if its original cannot. A program that tries it ends the job until that file is sent.
 

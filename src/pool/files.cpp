@@ -78,8 +78,7 @@ void put_on_path(const Workplace& place, const Job& job, const std::string& name
   const auto sent = job.on_path.find(name);
   if (sent == job.on_path.end()) return;
   const File* file = find_file(job, sent->second);
-  const std::string own = provenance::on_path(name);
-  if (file == nullptr || (own != name && provenance::input("", own).sha256 == file->sha256)) return;
+  if (file == nullptr || provenance::input("", provenance::on_path(name)).sha256 == file->sha256) return;
   const char* path = std::getenv("PATH");
   const std::string folder = place.copy_of(fs::path(file->path).parent_path());
   ::setenv("PATH", (path == nullptr ? folder : folder + ":" + path).c_str(), 1);

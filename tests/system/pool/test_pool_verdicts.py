@@ -170,9 +170,13 @@ def test_a_read_is_noticed_although_the_program_changes_the_file(make_pool, tmp_
 def test_a_helper_beside_a_program_on_the_path_is_missed(make_pool, monkeypatch, tmp_path):
     pool = make_pool()
     pool.servers[0].start()
-    pool.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
-    monkeypatch.setattr(pooled_fleets, "VEHICLE", pooled_fleets.VEHICLE.replace("./gauge.py", "gauge.py"))
-    (tmp_path / "site-limit").touch(0o755)
+    (tools := tmp_path / "bin").mkdir()
+    pool.environment["PATH"] = f"{tools}:{os.environ['PATH']}"
+    for tool in tools / "launch", tools / "site-limit":
+        tool.write_text('#!/bin/sh\nexec "$@"\n')
+        tool.chmod(0o755)
+    launched = pooled_fleets.VEHICLE.replace('"./gauge.py"', '"launch", "./gauge.py"')
+    monkeypatch.setattr(pooled_fleets, "VEHICLE", launched)
     start = "import shutil; shutil.which('site-limit') and os.system('site-limit')"
     Fleet(pool, "--vehicles", 1, start=start).slow.unlink()
     eventually(
