@@ -50,7 +50,10 @@ class Parser {
     end_.at = std::max(end_.at, at);
     if (kind == LineKind::fault) {
       const Fault fault = fault_of(line, at);
-      sink_.add(fault);
+      // A part's last lines have the same time as the resume that ends its faults.
+      if (line.has("part_finished") || (fault.kind == FaultKind::resume && fault.node == kNoNode))
+        resumed_at_ = at;
+      at == resumed_at_ ? sink_.add_behind(fault) : sink_.add(fault);
       note_part(line, fault);
     } else if (kind == LineKind::deliver || kind == LineKind::view) {
       const HistoryEntry entry =
@@ -200,6 +203,7 @@ class Parser {
   Sequencer sink_;
   RunEnd end_;
   std::vector<Part> parts_;
+  Nanos resumed_at_ = kNever;
   std::optional<Nanos> last_bare_omission_;
 };
 

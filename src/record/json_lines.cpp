@@ -208,7 +208,10 @@ void HistoryPrinter::on_event(const Event& event) {
   if (text_.size() > kFlushBytes) flush();
 }
 
-void HistoryPrinter::on_part(const Part& part) { parts_[micros(part.to)] = part; }
+// An info that is amended as the next part starts is a Part too, with no length and no end.
+void HistoryPrinter::on_part(const Part& part) {
+  if (Part& known = parts_[micros(part.to)]; !known.finished) known = part;
+}
 
 void HistoryPrinter::on_progress(Nanos at) {
   format_.bodies.clear();

@@ -58,8 +58,9 @@ bool Sequencer::follows_lines(const Fault& fault) const {
   return of_its_life && fault.node != kNoNode && answered_at_.at(fault.node) == fault.at;
 }
 
-void Sequencer::add(const Fault& fault) {
-  if (!follows_lines(fault)) return add_ahead(fault);
+void Sequencer::add(const Fault& fault) { follows_lines(fault) ? add_behind(fault) : add_ahead(fault); }
+
+void Sequencer::add_behind(const Fault& fault) {
   const NodeSet nodes = fault.node == kNoNode ? ~NodeSet{0} : only(fault.node);
   Turn turn{fault.at, 0};
   for_each_node(nodes, [&](NodeId node) {

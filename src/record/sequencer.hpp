@@ -33,6 +33,8 @@ class Sequencer {
   [[nodiscard]] bool follows_lines(const Fault& fault) const;
   // For one that came before the lines that have been added since.
   void add_ahead(const Fault& fault);
+  // After the lines that its node, or else any, has had in its instant.
+  void add_behind(const Fault& fault);
   void add(const Holding& holding);
   void add_segment_line(const SegmentLine& line);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }

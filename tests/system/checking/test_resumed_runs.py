@@ -33,3 +33,17 @@ def test_a_node_that_is_added_before_the_record_has_any_history_is_no_failed_one
     simulate(larger, "--resume", "--duration", 0.1, judged=False)
     promises = summary_of(tmp_path / "run")["promises"]
     assert (promises["membership"]["verdict"], promises["recovery"]["breaches"]) == ("held", 0)
+
+
+@pytest.mark.parametrize("back", [", restart_after_ms = 200", ""], ids=["in this part", "in the next"])
+def test_a_parts_last_lines_are_judged_ahead_of_the_resume_in_a_history(kestrel, six, tmp_path, back):
+    crash = f'{{kind = "crash", node = "fc-a", at_ms = 50, disk = "empty"{back}}}'
+    pause = '{kind = "pause", node = "fc-b", at_ms = 200}'
+    (faults := tmp_path / "faults.toml").write_text(f"duration_s = 0.3\nfault = [{crash}, {pause}]")
+    options = "--in-process", "--out", tmp_path / "run"
+    kestrel("run", six, faults, *options)
+    kestrel("run", six, "--duration", 0.3, "--resume", *options)
+    (history := tmp_path / "history.jsonl").write_text(lines := kestrel("history", tmp_path / "run").stdout)
+    assert '"ev":"unknown"' in lines
+    kestrel("check", six, "--history", history)
+    assert '"part_finished":true' in lines
