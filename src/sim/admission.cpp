@@ -65,6 +65,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   const bool by_hand = options.nodes == Nodes::by_hand;
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
   store::UnmarkedDisks parts;
+  std::optional<DiskAudit> audit;
   std::map<NodeId, std::optional<record::Position>> highest;
   std::vector<std::pair<fs::path, store::Reach>> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
@@ -74,8 +75,11 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (kinship == store::Kinship::blank) return;
     if (kinship == store::Kinship::unmarked) {
       parts.add(disk, info.vehicle);
-    } else if (store::has_bare_labels(disk) && one_order_of(reader)) {
-      parts.add_for_entries(disk, info.vehicle);
+    } else if (store::has_bare_labels(disk)) {
+      if (!audit) audit.emplace(options.folder);
+      if (audit->has_one_order()) parts.add_for_entries(disk, info.vehicle);
+      const std::string surplus = audit->surplus_on(node, store::pieces_on(disk, audit->cuts()));
+      if (!surplus.empty()) throw InputError(surplus);
     }
     const store::Reach reach = store::reach_of(disk);
     admission.disks_date = std::max(admission.disks_date, std::chrono::seconds(reach.date_s));

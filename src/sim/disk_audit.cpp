@@ -32,20 +32,53 @@ class RecordedPieces final : public record::Observer {
   std::map<Position, Piece> so_far_;  // by where each is to end
 };
 
+// What computers have written without delivering it.
+struct Written final : record::Observer {
+  void on_holding(const record::Holding& holding) override {
+    is_recorded = true;
+    if (holding.kind == record::Holding::Kind::written) ranges.add({holding.first, holding.end});
+  }
+
+  disk::RangeSet ranges;
+  bool is_recorded = false;  // it was not up to 0.5.0
+};
+
 }  // namespace
 
-std::optional<verify::BlockDigests> one_order_of(const record::Reader& reader) {
+DiskAudit::DiskAudit(std::filesystem::path run) : run_(std::move(run)) {
+  const record::Reader reader(run_);
   verify::Checker checker(reader.info());
   reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
   const verify::Verdict verdict = checker.finish({});
-  if (verdict[verify::Promise::agreement].breaches + verdict[verify::Promise::order].breaches != 0 ||
-      !verify::keeps_log(reader.info().protocol))
-    return std::nullopt;
-  return checker.delivered();
+  has_one_order_ =
+      verify::keeps_log(reader.info().protocol) &&
+      verdict[verify::Promise::agreement].breaches + verdict[verify::Promise::order].breaches == 0;
+  if (!has_one_order_) return;
+  delivered_ = checker.delivered();
+  copies_ = checker.copies();
 }
 
-DiskAudit::DiskAudit(std::filesystem::path run)
-    : run_(std::move(run)), delivered_(one_order_of(record::Reader(run_)).value_or(verify::BlockDigests())) {}
+std::string DiskAudit::surplus_on(NodeId computer, std::vector<Piece> pieces) const {
+  const record::Reader reader(run_);
+  store::KnownEras eras;
+  reader.replay(eras, {.attempts = false, .from = reader.checkpoint_before(kNever)});
+  std::erase_if(pieces, [&](const Piece& piece) {
+    return copies_.at(piece.end - 1).listed != 0 || !eras.is_past_its_era(piece.end - 1);
+  });
+  if (pieces.empty() || !has_one_order_) return {};
+  Written written;
+  reader.replay(written, {.attempts = false});
+  for (const Piece& piece : pieces) {
+    if (written.is_recorded ? written.ranges.contains(piece.end - 1)
+                            : eras.may_have({piece.first, piece.end - 1}))
+      continue;
+    return fmt::format(
+        "{}'s disk has position {}, which this run never had, so there is a segment of another run; move its "
+        "disk away, and that computer is refilled from the others",
+        reader.info().vehicle.nodes[computer].name, piece.end - 1);
+  }
+  return {};
+}
 
 std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& pieces) const {
   const record::Reader reader(run_);
@@ -65,7 +98,7 @@ std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& p
     if (changed && changed->count != 0) return differs(piece, "the record");
     if (!changed && delivered_.holds(piece.first)) parts.push_back(piece);
   }
-  if (parts.empty()) return {};
+  if (std::string surplus = surplus_on(computer, pieces); !surplus.empty() || parts.empty()) return surplus;
   RecordedPieces recorded(parts);
   reader.replay(recorded, {.attempts = false});
   std::erase_if(parts, [&](const Piece& part) { return recorded.like(part) == part; });

@@ -141,6 +141,12 @@ bool KnownEras::may_have(const Stretch& stretch) const {
   return !stretch.has_messages || lost_tail_after(before);
 }
 
+bool KnownEras::is_past_its_era(record::Position position) const {
+  const auto era = delivered_.find(era_at(position));
+  if (era == delivered_.end()) return !may_have({position, position, true});
+  return position > era->second.last && !lost_tail_after(era->first);
+}
+
 bool KnownEras::shares_sample(const Stretch& stretch) const {
   const auto era = samples_.find(era_at(stretch.first));
   if (!stretch.has_messages || era == samples_.end()) return true;

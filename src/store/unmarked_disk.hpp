@@ -68,6 +68,8 @@ class KnownEras final : public record::Observer {
   [[nodiscard]] Nanos last_delivery() const { return last_delivery_; }
   // Once the whole record has been read.
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
+  // It lies past all that was delivered in its era, and no lost tail explains that.
+  [[nodiscard]] bool is_past_its_era(record::Position position) const;
   // False if the record has other bytes in its first message.
   [[nodiscard]] bool shares_sample(const Stretch& stretch) const;
   // Once one disk has shown where an era of a lost tail lies, the others must have it there too.

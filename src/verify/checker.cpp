@@ -132,6 +132,8 @@ const BlockDigests& Checker::accepted() const { return readings_.front()->accept
 
 const BlockDigests& Checker::delivered() const { return readings_.front()->delivered(); }
 
+const Copies& Checker::copies() const { return readings_.front()->copies(); }
+
 const record::SavedEnds& Checker::saved_ends() const { return readings_.front()->syncs().ends(); }
 
 bool Checker::has_seen_real_damage() const { return readings_.front()->syncs().has_seen_real_damage(); }

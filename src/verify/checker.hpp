@@ -6,6 +6,7 @@
 
 #include "record/observer.hpp"
 #include "verify/block_digests.hpp"
+#include "verify/copies.hpp"
 #include "verify/recovered_log.hpp"
 #include "verify/scarcity.hpp"
 #include "verify/verdict.hpp"
@@ -55,6 +56,7 @@ class Checker final : public record::Observer {
   [[nodiscard]] const BlockDigests& accepted() const;
   // Likewise what has been delivered, once it has finished without a log.
   [[nodiscard]] const BlockDigests& delivered() const;
+  [[nodiscard]] const Copies& copies() const;
   [[nodiscard]] const record::SavedEnds& saved_ends() const;
   // A disk has lost what it had synced, and no injected fault explains that.
   [[nodiscard]] bool has_seen_real_damage() const;

@@ -37,6 +37,9 @@ class Copies {
 
   [[nodiscard]] const std::map<Holders, Alike>& by_holders() const { return by_holders_; }
   [[nodiscard]] Position end_of(Position first) const { return ranges_.upper_bound(first)->first; }
+  [[nodiscard]] const Holders& at(Position position) const {
+    return std::prev(ranges_.upper_bound(position))->second;
+  }
 
   // `edit` is given each Holders to change in place.
   void change(Position first, Position end, auto edit) {

@@ -49,6 +49,7 @@ class Reading {
   void finish(Nanos end, const RecoveredLog& log);
 
   [[nodiscard]] const SureSyncs& syncs() const { return syncs_; }
+  [[nodiscard]] const Copies& copies() const { return refill_.copies(); }
   [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
   [[nodiscard]] const BlockDigests& accepted() const;

@@ -142,3 +142,20 @@ def test_a_rigs_own_old_disk_with_such_labels_is_resumed(kestrel, binary, six, t
         assert "copy the other computers' disks" in spread(binary, six, tmp_path, "--resume", status=2)
         gather(tmp_path)
     spread(binary, six, tmp_path, "--resume")
+
+
+@pytest.mark.parametrize("theirs_s", [0.31, 2])
+@pytest.mark.parametrize("off_ms", [20, 5000])
+def test_such_a_segment_is_refused_if_it_only_goes_on_for_longer(
+    kestrel, binary, six, tmp_path, theirs_s, off_ms
+):
+    run = tmp_path / "run"
+    kestrel(
+        "run", six, *QUICK, "--inject", f'{{kind="power_cycle", at_ms=300, for_ms={off_ms}}}', "--out", run
+    )
+    kestrel("run", six, "--in-process", "--duration", theirs_s, "--out", tmp_path / "other")
+    bare_labels(run)
+    shutil.copy(tmp_path / "other" / SEGMENT, run / SEGMENT)
+    assert "never had" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
+    move_to_rigs(tmp_path)
+    assert "never had" in spread(binary, six, tmp_path, "--resume", status=2)
