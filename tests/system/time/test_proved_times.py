@@ -340,3 +340,22 @@ def test_parts_that_find_no_clean_mailbox_beat_no_bound(analyze, fly, sender, si
     proof = analyze(text, "--omissions", 0, "--crashes", 0, "--faults", "crashes")
     for name, took in fly("--duration", 10)["max_latency_us"].items():
         assert 0 < took <= worst_of(proof, name)
+
+
+@pytest.mark.parametrize("computers, reaction_us, size", [("ab", 250, 9), ("a", 20, 8)])
+def test_no_search_beats_an_urgent_bound_without_a_spare_computer(
+    kestrel, tmp_path, computers, reaction_us, size
+):
+    text = f"""bound = {{crashes = 0, omissions = 0}}
+        hardware = {{reaction_us = {reaction_us}, time_source = "pulse", jitter_us = 1}}
+        classes = {{urgent = 2.6, control = 10}}
+        [[node]]
+        name = "imu"
+    """
+    text += "".join(f'[[node]]\nname = "fc-{x}"\nrole = "computer"\n' for x in computers)
+    text += '[[node]]\nname = "valve"\n' + stream("rate", "imu", "urgent", 2.5, size, offset_ms=0)
+    (tmp_path / "vehicle.toml").write_text(text + stream("state", "imu", "control", 4.1, burst=8))
+    search = "--faults", "crashes", "--class", "urgent", "--climbs", 6, "--steps", 300, "--jobs", 1
+    result = kestrel("adversary", tmp_path / "vehicle.toml", *search, status=None)
+    found, analysed = map(float, re.search(r"([\d.]+) us found, ([\d.]+) us", result.stdout).groups())
+    assert analysed / 2 < found <= analysed
