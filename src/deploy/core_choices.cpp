@@ -23,6 +23,8 @@ struct Saving {
 constexpr double kLeastRelief = 0.005;
 constexpr double kOverstrained = 0.92;
 constexpr double kFailing = 0.97;  // from here on many runs miss deadlines without a fault
+constexpr double kFull = 0.99;
+constexpr double kHopeless = 1.04;
 constexpr auto kSavings = std::to_array<Saving>({
     {&Choices::beats_wait, kStrained},             // slower messages take up to half a beat longer
     {&Choices::urgent_data_waits, kOverstrained},  // urgent messages have less time left for faults
@@ -76,6 +78,11 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
   if (strain > kFailing && !choices.musters) {
     choices.long_musters = true;
     choices.musters = CoreLayout(vehicle, choices).gains_by_musters(vehicle, choices);
+  }
+  // Urgent messages then have the least time for faults. That is in vain unless it makes the rest fit.
+  if (choices.urgent_data_waits && strain_with(choices) > kFull) {
+    choices.thin_reserve = true;
+    choices.thin_reserve = strain_with(choices) < kHopeless;
   }
   return choices;
 }

@@ -67,6 +67,21 @@ def test_loops_at_odd_rates_share_their_rounds_on_a_full_bus(simulate, tmp_path)
     assert summary["refused"] == 0 and summary["max_latency_us"]["bulk"] < 50_000
 
 
+def fd_loops(folder, jitter_ms, bulk_period_ms):
+    periods = 3.6, 4.3, 5.1, 5.9, 6.7, 7.3
+    loops = [{"class": "attitude", "period_ms": period, "jitter_ms": jitter_ms} for period in periods]
+    bulk = [{"class": "bulk", "period_ms": bulk_period_ms + i / 100, "bytes": 48} for i in range(10)]
+    more = {"data_bitrate": 2_000_000, "bound": {"omissions": 2, "crashes": 2}}
+    return vehicle_of(folder, 10, 7, {"attitude": 2, "bulk": 50}, loops + bulk, **more)
+
+
+@pytest.mark.parametrize("jitter_ms, bulk_period_ms", [(0, 6.7), (0.3, 7)])
+def test_fewer_rounds_make_a_full_fd_bus_fit(simulate, tmp_path, jitter_ms, bulk_period_ms):
+    for seed in 1, 2, 3:
+        summary = simulate(fd_loops(tmp_path, jitter_ms, bulk_period_ms), "--duration", 2, "--seed", seed)
+        assert summary["refused"] == summary["late"] == 0 and summary["bus_load"]["a"] > 0.9
+
+
 @pytest.mark.parametrize("slower", [4, 8])
 def test_vouches_announce_the_disks_on_a_slow_bus_too(kestrel, tmp_path, slower):
     bound = {"crashes": 2, "window_ms": 10 * slower, "removal_ms": 20 * slower}
