@@ -36,6 +36,7 @@ BUGS = {
     "stock-fork-outlasts-its-excuse": (RESTART, [*PUT_OUT, REMOVAL]),
     "stock-refill-beside-a-failing-disk": (HELD_UP, []),
     "stock-refill-is-late": (["recovery/refill-time"], []),
+    "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),

@@ -1,0 +1,27 @@
+# stock-start-of-a-large-vehicle
+
+**Found by** `campaign --stock`. Of 9,000 runs, 70 failed, and 16 of those without any fault.
+
+**How it showed.** Dozens of nodes release their slow streams at time 0. A message with a deadline of 30 ms then takes up to 40.
+
+**Cause.** Every node puts a slow frame in its adapter, so the bus is busy for 10 ms at a time. A message waits through one such stretch to be handed over, through a second for the computers' vouches,
+which are stuck behind their own slow frames, and through a third for the idle bus that rules out a veto. A vouch that waits for 32 frames is also lost, since it has only five bits of the log's length.
+
+**Fix.** `bus/backoff.hpp` keeps data that has time to spare out of a crowded bus. Nodes begin in turn, and one whose frame has waited long pauses for six times the excess. No pause takes over a fifth of the spare time.
+A computer renews a waiting vouch after 16 frames.
+
+| rules | of 25 campaign runs that had missed a deadline on some build, still do | of 40 seeds of this bug's input, take 31 ms or more |
+| --- | --- | --- |
+| none | 24 | 29 |
+| renewed vouches | 21 | 25 |
+| those, and pauses after a wait | 17 | 6 |
+| turns and pauses | 16 | 12 |
+| all three | 15 | 8 |
+
+Pauses of two to four times the wait cured one or two runs fewer. A further pause for computers after any crowd cured no more.
+
+**Cost.** On a vehicle of over about ten nodes, slow classes take longer even on an idle bus: by up to 20 ms at the last of 60 nodes. `analyze` counts the pauses.
+
+**Partly fixed.** A long message with a short deadline still waits with the slow ones while the adapters empty. Other vehicles release more at once than the bus or one adapter can carry.
+
+**Tests.** `test_no_seed_or_instant_brings_the_bug_back` has `stock-slow-data-fills-every-adapter`, which failed 19 of its 40 tries. In `test_no_seed_or_instant_shows_the_bug`, `stock-start-of-a-large-vehicle` still fails.
