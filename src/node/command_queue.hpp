@@ -26,9 +26,12 @@ class SegmentControllers {
 
 struct DeviceCommand {
   can::Frame frame{};
+  Nanos given{};
   Nanos expires{};
   Position position = 0;
   bool inherited = false;
+  bool doubted = false;  // the other gateway may have written it unheard
+  bool repeat = false;
 };
 
 class CommandList {
@@ -67,35 +70,41 @@ class CommandQueue {
     for (auto one = free.end() - 1; one != free.begin() && one[-1].position > one->position; --one)
       std::swap(one[-1], *one);
   }
-  // The other gateway has written that after all. False if it was not inherited.
-  bool disinherit(const can::Frame& frame) {
-    for (DeviceCommand& one : waiting_.all()) {
-      if (!one.inherited || one.frame != frame || one.expires == kLongAgo) continue;
-      one.expires = kLongAgo;
-      return true;
-    }
-    return false;
+  // The other gateway has written that. False if it was not waiting.
+  bool strike(const can::Frame& frame) {
+    const auto found = std::ranges::find_if(waiting_.all(), [&](const DeviceCommand& one) {
+      return one.frame == frame && one.expires != kLongAgo;
+    });
+    if (found == waiting_.all().end()) return false;
+    found->expires = kLongAgo;
+    return true;
   }
-  void drop_if(auto matches) {
-    for (DeviceCommand& one : waiting_.all()) {
-      if (matches(one.frame)) one.expires = kLongAgo;
-    }
-  }
-  [[nodiscard]] bool has(const can::Frame& frame) const {
-    return std::ranges::count(waiting_.all(), frame, &DeviceCommand::frame) != 0;
+  [[nodiscard]] std::span<const DeviceCommand> all() const { return waiting_.all(); }
+  void drop_all() {
+    for (DeviceCommand& one : waiting_.all()) one.expires = kLongAgo;
   }
   [[nodiscard]] bool has_id_of(const can::Frame& frame) const {
     return std::ranges::any_of(waiting_.all(), [&](const DeviceCommand& one) {
       return one.frame.arbitration_key() == frame.arbitration_key();
     });
   }
-  void on_sent(const can::Frame& frame, Nanos now) {
-    if (!loaded_ || frame != first().frame) return;
+  // The segment works, and was idle from then.
+  void on_gap(Nanos from) { chances_ += loaded_ && loaded_at_ <= from ? 1 : 0; }
+  // Its controller hears the segment, and has got nothing through since then.
+  [[nodiscard]] bool is_mute_since(Nanos at) const {
+    return loaded_ && loaded_at_ <= at && chances_ >= kChancesToWrite;
+  }
+  // False if it had been dropped.
+  bool on_sent(const can::Frame& frame, Nanos now) {
+    chances_ = 0;
+    if (!loaded_ || frame != first().frame) return false;
+    const bool wanted = first().expires != kLongAgo;
     loaded_ = false;
     const bool was_own = !first().inherited;
     waiting_.remove(0);
     // The segment may have been dead until now, with the next one in the other gateway's controller.
     if (was_own && !waiting_.all().empty() && first().inherited) free_at_ = now + 2 * abort_time_;
+    return wanted;
   }
 
   // Call after any of those, and again at the time that it returns.
@@ -105,19 +114,30 @@ class CommandQueue {
       controllers_.abort_segment(segment_);
       free_at_ = now + abort_time_;
     }
-    if (waiting_.all().empty()) return kNever;
+    if (waiting_.all().empty()) {
+      chances_ = 0;
+      return kNever;
+    }
     if (now < free_at_) return free_at_;
     if (!loaded_ && !may_load) return now + abort_time_;
-    if (!std::exchange(loaded_, true)) controllers_.load_segment(segment_, first().frame);
+    if (!std::exchange(loaded_, true)) {
+      controllers_.load_segment(segment_, first().frame);
+      if (chances_ == 0) loaded_at_ = now;
+    }
     return first().expires;
   }
 
  private:
+  // The first may have been the end of an outage.
+  static constexpr int kChancesToWrite = 2;
+
   [[nodiscard]] const DeviceCommand& first() const { return waiting_.all()[0]; }
 
   SegmentControllers& controllers_;
   Nanos abort_time_;
   Nanos free_at_ = kLongAgo;
+  Nanos loaded_at_ = kLongAgo;
+  int chances_ = 0;  // since it last sent a frame
   CommandList waiting_;
   SegmentId segment_;
   bool loaded_ = false;  // the first is in the controller

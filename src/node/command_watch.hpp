@@ -1,5 +1,5 @@
 // The commands that a standby has delivered and not heard on its segment, and so inherits at a takeover. When
-// in doubt it forgets one, since a command must rather be lost than act twice. Freestanding.
+// in doubt it leaves one out, since a command must rather be lost than act twice. Freestanding.
 #pragma once
 
 #include "node/command_queue.hpp"
@@ -12,29 +12,48 @@ class CommandWatch {
   // failed is out of the view within `removal`.
   CommandWatch(Nanos quiet, Nanos removal) : quiet_(quiet), removal_(removal) {}
 
-  // The other gateway may have delivered and written it already, but only after `submitted_after`.
-  void on_delivery(const DeviceCommand& command, Nanos submitted_after, Nanos now) {
+  // The other gateway may have delivered and written it already, but only after `since`.
+  void on_delivery(DeviceCommand command, Nanos since) {
+    const Nanos now = command.given;
     pass_time(now);
-    if (may_be_deaf_ || missed_at_ >= submitted_after) doubted_before_ = command.position + 1;
-    if (unheard_.all().empty()) free_since_ = now;
-    if (unheard_.all().empty() || now > occupied_until_ + quiet_) {
-      overdue_before_ = command.position;
+    command.doubted = missed_at_ >= since;
+    for (Stray& stray : strays_) {
+      if (command.doubted || stray.frame != command.frame || stray.arrived < since) continue;
+      command.doubted = true;
+      stray.arrived = kLongAgo;
+    }
+    if (unheard_.all().empty()) {
+      free_since_ = occupied_until_ = now;
+      arrears_ = Arrears::none;
+    } else if (now > occupied_until_ + quiet_) {
       occupied_until_ = now;
+      if (arrears_ == Arrears::written_since) overdue_before_ = command.position;
+      arrears_ = std::max(arrears_, Arrears::begun);
     }
     unheard_.add(command);
   }
 
-  // Commands are written in order, so those before it will not be. Of several with these bytes, one that is
-  // overdue may have been written unheard.
+  // Any frame of the segment.
+  void hear(Nanos arrived) {
+    pass_time(arrived);
+    heard_at_ = arrived;
+    silent_until_ = std::min(silent_until_, arrived);
+  }
+  // Commands are written in order, so those before it will not be, and those after it have not been. Of
+  // several with these bytes, one that is overdue may have been written unheard.
   void hear_command(const can::Frame& frame, Nanos arrived) {
-    may_be_deaf_ = false;
-    auto found = std::ranges::find_if(unheard_.all(), [&](const DeviceCommand& one) {
-      return one.frame == frame && one.position >= overdue_before_;
-    });
-    if (found == unheard_.all().end())
-      found = std::ranges::find(unheard_.all(), frame, &DeviceCommand::frame);
-    if (found != unheard_.all().end()) return unheard_.remove(0, found - unheard_.all().begin() + 1);
-    missed_at_ = std::max(missed_at_, arrived);  // its delivery may be yet to come
+    const std::span<DeviceCommand> all = unheard_.all();
+    auto found = std::ranges::find_if(
+        all, [&](const DeviceCommand& one) { return one.frame == frame && one.position >= overdue_before_; });
+    if (found == all.end()) found = std::ranges::find(all, frame, &DeviceCommand::frame);
+    if (found == all.end()) {
+      Stray& oldest = *std::ranges::min_element(strays_, {}, &Stray::arrived);
+      missed_at_ = std::max(missed_at_, std::exchange(oldest, {frame, arrived}).arrived);
+      return;
+    }
+    if (std::ranges::count(all, frame, &DeviceCommand::frame) == 1) trust_all();
+    if (arrears_ == Arrears::begun) arrears_ = Arrears::written_since;
+    unheard_.remove(0, found - all.begin() + 1);
   }
   [[nodiscard]] bool is_outranked_by(const can::Frame& frame) const {
     return !unheard_.all().empty() && frame.arbitration_key() < unheard_.all()[0].frame.arbitration_key();
@@ -54,41 +73,69 @@ class CommandWatch {
     on_busy(at, quiet_ / 2);
     on_busy(at);
   }
-  // It has missed frames or deliveries.
-  void forget(Nanos now) {
-    unheard_.clear();
-    missed_at_ = now;
+  // The other gateway was at work on the segment then, so it has probably written what was due. It may
+  // have missed the latest deliveries, and not been removed yet.
+  void on_served(Nanos at) {
+    if (due() <= at) doubt_until(at - removal_);
   }
+  // This one has missed frames up to then.
+  void on_deafness(Nanos until) {
+    doubt_until(until);
+    missed_at_ = std::max(missed_at_, until);
+  }
+  void doubt(const vehicle::Stream& stream) {
+    for (DeviceCommand& one : unheard_.all()) one.doubted |= stream.is_carried_by(one.frame);
+  }
+  // The other gateway has lost the segment, which explains its silence.
+  void trust_silence() { silent_until_ = kLongAgo; }
+  // The other gateway has written none of them.
+  void trust_all() {
+    for (DeviceCommand& one : unheard_.all()) one.doubted = false;
+    trust_silence();
+  }
+  // It misses deliveries from now on.
+  void forget() { unheard_.clear(); }
 
   // When it is plain that the other gateway writes no more. kNever if there is nothing to inherit.
   [[nodiscard]] Nanos due() const { return unheard_.all().empty() ? kNever : free_since_ + quiet_; }
-  void hand_to(CommandQueue& queue, Nanos now) {
-    pass_time(now);
+  void hand_to(CommandQueue& queue) {
     for (const DeviceCommand& command : unheard_.all()) {
-      if (command.position >= doubted_before_) queue.inherit(command);
+      if (!command.repeat && !command.doubted && command.given > silent_until_) queue.inherit(command);
     }
     unheard_.clear();
+    trust_silence();
   }
 
  private:
-  // If the other gateway is silent for longer than a failed one stays, this one may have lost the segment.
+  // Commands have gone unheard on an idle segment. A gateway that had stalled makes them all up. If it writes
+  // and then idles again, this one has missed them instead, and they are *overdue*.
+  enum class Arrears : std::uint8_t { none, begun, written_since };
+  // A command's frame whose delivery may be yet to come.
+  struct Stray {
+    can::Frame frame{};
+    Nanos arrived = kLongAgo;
+  };
+
+  void doubt_until(Nanos at) {
+    for (DeviceCommand& one : unheard_.all()) one.doubted |= one.given <= at;
+  }
+  // If all is silent for longer than a failed gateway stays, this one may have lost the segment.
   void pass_time(Nanos now) {
-    if (!unheard_.all().empty() && now > due() + removal_) {
-      may_be_deaf_ = true;
-      unheard_.clear();
-    }
+    if (!unheard_.all().empty() && now > std::max(due(), heard_at_) + removal_) silent_until_ = kNever;
     while (!unheard_.all().empty() && unheard_.all()[0].expires <= now) unheard_.remove(0);
   }
 
   Nanos quiet_;
   Nanos removal_;
   CommandList unheard_;
-  Position doubted_before_ = 0;  // those are listed only so that their frames find them
+  std::array<Stray, 8> strays_{};
   Nanos free_since_ = kLongAgo;
   Nanos occupied_until_ = kLongAgo;  // the other gateway, if it had not been idle since:
   Position overdue_before_ = 0;
+  Arrears arrears_ = Arrears::none;
   Nanos missed_at_ = kLongAgo;
-  bool may_be_deaf_ = false;
+  Nanos heard_at_ = kLongAgo;
+  Nanos silent_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::node

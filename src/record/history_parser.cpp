@@ -58,6 +58,10 @@ class Parser {
     } else if (kind == LineKind::deliver || kind == LineKind::view) {
       const HistoryEntry entry =
           kind == LineKind::view ? HistoryEntry::view(nodes_of(line, "members")) : message_of(line);
+      if (entry.is_view() && !vehicle_.segments.empty()) {
+        Nanos& first = line.has("gateways_stay") ? first_new_view_ : first_old_view_;
+        first = std::min(first, at);
+      }
       sink_.add(Batch{at, line.count<Position>("pos"), line.count<std::uint32_t>("life"),
                       node_named(line.text("node"))},
                 {&entry, 1});
@@ -70,9 +74,12 @@ class Parser {
   [[nodiscard]] std::vector<Part> parts() const {
     std::vector<Part> parts = parts_;
     // Where an earlier release's parts ended is not shown, so this one ends between two lines.
-    if (last_bare_omission_)
+    std::optional<Nanos> last_old = last_bare_omission_;
+    if (first_old_view_ < first_new_view_)
+      last_old = std::min(end_.at, first_new_view_ - std::chrono::microseconds(2));
+    if (last_old)
       parts.push_back({.version = "0.6.0",
-                       .to = *last_bare_omission_ + std::chrono::microseconds(1),
+                       .to = *last_old + std::chrono::microseconds(1),
                        .finished = true,
                        .urgent_deadline = vehicle_.urgent_deadline()});
     std::ranges::sort(parts, {}, &Part::to);
@@ -205,6 +212,8 @@ class Parser {
   std::vector<Part> parts_;
   Nanos resumed_at_ = kNever;
   std::optional<Nanos> last_bare_omission_;
+  Nanos first_old_view_ = kNever;  // of a vehicle with gateways, as 0.6.0 wrote it
+  Nanos first_new_view_ = kNever;
 };
 
 }  // namespace

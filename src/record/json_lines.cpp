@@ -115,6 +115,7 @@ void LineFormat::append_content(std::string& out, Position position, const Histo
   if (entry.is_view()) {
     out += R"(,"members":)";
     append_nodes(out, entry.members(), nodes_);
+    if (!segments_.empty()) out += R"(,"gateways_stay":true)";
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
     append_payload(out, entry);

@@ -7,6 +7,8 @@ namespace {
 // A gateway's timers follow its idea of vehicle time, which is corrected in steps.
 constexpr int kTimerSlackBits = 300;
 
+constexpr record::Position kLeastLeap = 1024;  // at a restart of the group
+
 bool holds_back_frames(vehicle::FaultKind kind) {
   return kind == vehicle::FaultKind::link_down || kind == vehicle::FaultKind::bus_down;
 }
@@ -39,18 +41,40 @@ void Gateways::blame(const Post& post, Promise promise, const char* check, Nanos
   });
 }
 
+// It waits after its claim, and for the standby's claim if it cannot write.
+void Gateways::follow_wait(Post& post, Nanos now) const {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const Nanos removal = vehicle.bound.removal;
+  if (post.active_since != kNever && !post.alone && !post.commands.empty() &&
+      now > std::max(post.commands.front().given, post.wrote_at) + removal / 4 &&
+      now < post.commands.back().off_at + slack(removal)) {
+    post.yields_since = now;
+  }
+  const auto until = [&](Nanos& since, int removals) {
+    const Nanos limit =
+        since + removals * removal +
+        (context_->situation.timely(since, now) ? Nanos{0} : vehicle.hardware.deadline_recovery());
+    if (now >= limit) since = kNever;
+    return std::min(now, limit);
+  };
+  if (post.claimed_at != kNever) post.held_until = std::max(post.held_until, until(post.claimed_at, 2));
+  if (post.yields_since != kNever) post.yielded_until = until(post.yields_since, 4);
+}
+
 void Gateways::pass_time(Nanos now) {
   const Health& health = context_->situation.health();
   for (Post& post : posts_) {
     // Nothing is owed once the run is being switched off.
     if (contains(health.paused | health.babbling, post.node) || cables_[post.segment].ended)
       post.stalled_until = std::max(post.stalled_until, now);
-    check_owed_readings(post, now);
+    follow_wait(post, now);
+    post.active_since == kNever ? check_claims(post, now) : check_owed_readings(post, now);
   }
 }
 
 void Gateways::take(const record::Event& event) {
   pass_time(event.at);
+  if (event.kind == record::EventKind::excluded) members_ &= ~only(event.node);
   if (event.kind == record::EventKind::refuse && under_way_.contains(event.stream))
     std::erase_if(under_way_[event.stream], [&](const Heard& heard) { return heard.n == event.n; });
   for (Post& post : posts_) {
@@ -59,12 +83,13 @@ void Gateways::take(const record::Event& event) {
     if (event.kind == record::EventKind::submit && mapping != nullptr && !mapping->command)
       check_submit(post, *mapping, event);
     if (event.kind != record::EventKind::excluded) continue;
-    take_view(post, event.at, 0);
+    take_view(post, event.at, 0, 0);
     post.unheard.clear();
     troubled_until_ = std::max(troubled_until_, event.at);
     for (const vehicle::Mapping& each : segment_of(post).mappings) {
       Lane& lane = lane_of(post, each);
-      lane = {.previous = each.command ? std::nullopt : lane.previous,
+      lane = {.fresh = lane.fresh,
+              .previous = each.command ? std::nullopt : lane.previous,
               .submitted = lane.submitted,
               .submitted_at = lane.submitted_at};
     }
@@ -72,46 +97,96 @@ void Gateways::take(const record::Event& event) {
   }
 }
 
+bool Gateways::is_of_0_6(Nanos at) const {
+  const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(at));
+  return part != context_->parts.end() && part->second.is_before("0.7.0");
+}
+
+void Gateways::take_first(const record::HistoryEntry& entry, record::Position position, Nanos at) {
+  // A joiner's first lines may come before the others' lines of earlier positions.
+  const bool newest = position >= timed_until_;
+  const bool restarts = position > timed_until_ + (members_ == 0 ? 0 : kLeastLeap);
+  if (position > timed_until_) std::tie(skipped_from_, skipped_until_) = std::pair(timed_until_, position);
+  (newest ? timed_until_ : skipped_from_) = position + 1;
+  for (SegmentId id = 0; newest && entry.is_view() && id < cables_.size(); ++id) {
+    Cable& cable = cables_[id];
+    const NodeSet before = std::exchange(cable.view, entry.members());
+    if (restarts || !contains(before, context_->vehicle.segments[id].gateways.back()))
+      cable.vacancies.insert(position);
+    if (cable.vacancies.size() > kMostRemembered) cable.vacancies.erase(cable.vacancies.begin());
+  }
+  const vehicle::Mapping* mapping = context_->vehicle.mapping_of(entry.stream);
+  if (mapping == nullptr) return;
+  Cable& cable = cables_[mapping->segment];
+  if (!mapping->command) {
+    cable.served_at = at;
+    if (newest) check_sequence(entry, at);
+    return time_reading(entry, at);
+  }
+  ++figures_of(mapping->stream).offered;
+  cable.receipts.push_back({context_->vehicle.streams[entry.stream].frame_with(entry.data)});
+  if (cable.receipts.size() > kMostRemembered) cable.receipts.pop_front();
+}
+
 void Gateways::take(const record::Delivery& delivery) {
   pass_time(delivery.at);
   for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
     const vehicle::Mapping* mapping = context_->vehicle.mapping_of(entry.stream);
-    if (mapping != nullptr && position >= timed_until_) {
-      timed_until_ = position + 1;
-      mapping->command ? void(++figures_of(mapping->stream).offered) : time_reading(entry, delivery.at);
-    }
+    if (position >= timed_until_ || (position >= skipped_from_ && position < skipped_until_))
+      take_first(entry, position, delivery.at);
     for (Post& post : posts_) {
       if (!contains(delivery.nodes, post.node) || delivery.at == post.died_at) continue;
-      if (entry.is_view()) take_view(post, delivery.at, entry.members());
+      if (entry.is_view()) take_view(post, delivery.at, entry.members(), position);
       if (mapping != nullptr && mapping->segment == post.segment) {
         lane_of(post, *mapping).position = position;
         mapping->command ? take_command(post, *mapping, entry, delivery.at)
-                         : take_reading(post, *mapping, entry.data);
+                         : take_reading(post, *mapping, entry, delivery.at);
       }
       if (!entry.late && post.active_since != kNever) expect_repeats(post, delivery.at, false);
     }
     ++position;
   }
+  members_ |= delivery.nodes;
 }
 
-void Gateways::take_view(Post& post, Nanos at, NodeSet members) {
+void Gateways::take_view(Post& post, Nanos at, NodeSet members, record::Position position) {
   const vehicle::Segment& segment = segment_of(post);
-  if (!std::exchange(post.member, contains(members, post.node))) {
-    for (Lane& lane : post.lanes) forget_heard_before(post, lane, at);
-  }
-  post.alone =
-      std::ranges::count_if(segment.gateways, [&](NodeId node) { return contains(members, node); }) == 1;
-  const bool active = segment.active_in(members) == post.node;
-  const bool takes_over = active && post.active_since == kNever;
-  if (!active && post.active_since != kNever) post.relieved_at = at;
+  const bool joins = !std::exchange(post.member, contains(members, post.node));
+  if (joins) std::ranges::for_each(post.lanes, excuse);
+  post.alone = post.member && segment.first_in(members & ~only(post.node)) == kNoNode;
+  const bool was_active = post.active_since != kNever;
+  const bool is_first = segment.first_in(members) == post.node;
+  const bool leads = joins && is_first && cables_[post.segment].vacancies.contains(position);
+  const bool active = is_of_0_6(at) ? is_first : post.member && (was_active || post.alone || leads);
+  if (!active && was_active) post.relieved_at = at;
   if (!post.member) post.relieved_at = kLongAgo;
-  post.active_since = active ? std::min(post.active_since, at) : kNever;
-  if (!takes_over) return;
+  if (!active || post.alone) post.claimed_at = kNever;
+  if (!active) post.active_since = kNever;
+  if (active && !was_active) take_over(post, at);
+}
+
+void Gateways::take_over(Post& post, Nanos at) {
+  post.active_since = at;
   for (Lane& lane : post.lanes) {
-    if (!lane.fresh.empty() && lane.fresh.back().data == lane.delivered) forget_heard_before(post, lane, at);
+    if (!lane.fresh.empty() && lane.fresh.back().data == lane.delivered) excuse(lane);
+    lane.behind_since = kNever;
   }
   expect_repeats(post, at, true);
   inherit(post, at);
+}
+
+// Whichever gateway's reading was delivered last is active.
+void Gateways::follow_claim(Post& post, NodeId sender, Nanos at) {
+  if (is_of_0_6(at) || (post.active_since != kNever) == (sender == post.node)) return;
+  troubled_until_ = std::max(troubled_until_, at);
+  post.claimed_at = sender == post.node ? at : kNever;
+  if (sender == post.node) return take_over(post, at);
+  post.active_since = kNever;
+  for (Command& command : post.commands) {
+    if (command.off_at > at && !segment_of(post).mapping_of(command.stream)->repeat)
+      post.unheard.emplace_back(command).inherited = true;
+    command.off_at = std::min(command.off_at, at);
+  }
 }
 
 void Gateways::note_trouble(const record::Fault& fault) {
@@ -121,15 +196,22 @@ void Gateways::note_trouble(const record::Fault& fault) {
 void Gateways::on_fault(const record::Fault& fault) {
   using enum vehicle::FaultKind;
   pass_time(fault.at);
+  if (fault.kind == crash) members_ &= ~only(fault.node);
+  if (fault.kind == power_cycle) members_ = 0;
   if (fault.kind != crash && fault.kind != omission) note_trouble(fault);
   if (fault.kind == resume && fault.node == kNoNode) std::ranges::fill(cables_, Cable{});
   for (Post& post : posts_) {
     if (fault.kind == power_cycle || (fault.kind == crash && fault.node == post.node)) {
+      // A kill from outside is dated by the node's last turn, and its controller sends what that loaded.
+      std::deque<Command> loaded = std::move(post.commands);
+      std::erase_if(loaded, [&](const Command& one) { return one.off_at < fault.at; });
       reset(post);
+      if (!loaded.empty()) post.commands.emplace_back(loaded.front()).optional = true;
       post.died_at = fault.at;
     }
     if (fault.node != post.node) continue;
     post.leaving |= fault.kind == leave || fault.kind == switch_off;
+    if (fault.kind == restart && post.died_at != kLongAgo) post.commands.clear();
     if (fault.kind == restart) post.died_at = kLongAgo;  // all of the boot is one instant
     if (fault.kind != pause && fault.kind != babble) continue;
     post.stalled_until = std::max(post.stalled_until, fault.until == kNever ? fault.at : fault.until);
@@ -156,6 +238,7 @@ void Gateways::on_segment(const record::SegmentLine& line) {
   const bool counts =
       line.senders != 0 || (line.since == line.at && std::ranges::any_of(posts_, heard_alone));
   if (reading != segment.mappings.end() && counts) ++figures_of(reading->stream).offered;
+  if (reading != segment.mappings.end()) note_sent(reading->stream, line.frame.data);
   for (Post& post : posts_) {
     if (post.segment != line.segment) continue;
     note_idle(post, start);
@@ -164,6 +247,7 @@ void Gateways::on_segment(const record::SegmentLine& line) {
     if (heard || (line.kind == Kind::frame && (line.senders & ~only(post.station)) != 0))
       follow_other(post, line.frame, heard);
     if (!heard) continue;
+    post.stalled_frames = line.at <= post.stalled_until ? post.stalled_frames + 1 : 0;
     reading != segment.mappings.end() ? hear(post, *reading, line) : hear_command(post, line);
   }
 

@@ -1,7 +1,5 @@
 // From the group to a device: the active gateway writes each command once, in order, unless its time runs
 // out.
-#include <cstring>
-
 #include "verify/gateways.hpp"
 #include "wire/notation.hpp"
 
@@ -51,13 +49,10 @@ void Gateways::follow_other(Post& post, const can::Frame& frame, bool heard) {
 // They are owed only at a plain crash. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
 void Gateways::inherit(Post& post, Nanos at) const {
   const vehicle::Vehicle& vehicle = context_->vehicle;
-  const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(at));
-  const bool keeps_them =
-      part == context_->parts.end() || ::strverscmp(part->second.version.c_str(), "0.7.0") >= 0;
   for (Command& command : std::exchange(post.unheard, {})) {
     const Nanos doubt = 2 * vehicle.classes.back().deadline + vehicle.hardware.deadline_recovery();
-    command.optional =
-        !keeps_them || troubled_until_ > command.given - doubt || at > command.given + vehicle.bound.removal;
+    command.optional = is_of_0_6(at) || troubled_until_ > command.given - doubt ||
+                       at > command.given + vehicle.bound.removal;
     auto place = post.commands.end();
     while (place != post.commands.begin() && place[-1].position > command.position) --place;
     post.commands.insert(place, command);
@@ -92,10 +87,10 @@ void Gateways::expect(Post& post, StreamId stream, const can::Bytes& data, Nanos
 }
 
 void Gateways::hear_command(Post& post, const record::SegmentLine& line) {
-  const auto inherited = std::ranges::find_if(post.commands, [&](const Command& one) {
-    return one.inherited && one.frame == line.frame && one.off_at > line.at;
+  const auto waiting = std::ranges::find_if(post.commands, [&](const Command& one) {
+    return one.frame == line.frame && one.off_at > line.at && !one.optional;
   });
-  if (inherited != post.commands.end() && post.active_since != kNever) post.commands.erase(inherited);
+  if (waiting != post.commands.end()) waiting->optional = true;
   for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
     const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
     Lane& lane = lane_of(post, mapping);
@@ -177,12 +172,36 @@ void Gateways::check_attempt(Post& post, const record::SegmentLine& line, Nanos 
   if (skipped != own)
     fail(Promise::order, "command-skipped",
          " without the earlier command " + wire::format_frame(skipped->frame));
+  if (post.station == lowest(line.senders)) check_receipt(post, line);
   if (&*newest_like == &*own) check_not_stale(post, line, own->position, own->given);
   Crossings& figures = figures_of(own->stream);
   ++figures.crossed;
   figures.slowest = std::max(figures.slowest, line.at - own->given);
   post.written = line.frame;
+  post.wrote_at = line.at;
   commands.erase(commands.begin(), own + 1);
+}
+
+// Whatever either gateway knew. A real gateway does not know who received its frame, so all count as having.
+void Gateways::check_receipt(const Post& post, const record::SegmentLine& line) {
+  const vehicle::Segment& segment = segment_of(post);
+  NodeSet devices = 0;
+  for (const vehicle::Mapping& mapping : segment.mappings) {
+    if (!context_->vehicle.streams[mapping.stream].is_carried_by(line.frame)) continue;
+    if (mapping.repeat) return;
+    devices |= segment.devices_of(mapping);
+  }
+  if (line.receivers != 0) devices &= line.receivers;
+  bool known = false;
+  for (Receipt& receipt : cables_[post.segment].receipts) {
+    if (receipt.frame != line.frame) continue;
+    known = true;
+    devices &= std::exchange(receipt.devices, receipt.devices | devices);
+  }
+  if (!known || devices == 0) return;
+  blame(post, Promise::agreement, "command-repeated", line.at,
+        fmt::format("wrote {}, which {} had already received", wire::format_frame(line.frame),
+                    context_->vehicle.name_of({post.segment, lowest(devices)})));
 }
 
 void Gateways::note_idle(Post& post, Nanos until) {

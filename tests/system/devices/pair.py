@@ -1,8 +1,25 @@
-"""The vehicle that these tests share, and ways to read its histories."""
+"""The vehicles that these tests share, and ways to read their histories."""
 
 from pathlib import Path
 
 PAIR = Path(__file__).with_name("pair.toml")
+# A smaller one, to which each test adds its streams.
+NODES = """
+bound = {crashes = 1}
+classes = {control = 10}
+segment = [{name = "wheels", bitrate = 1_000_000, gateways = ["gw-a", "gw-b"]}]
+node = [
+  {name = "fc-a", role = "computer"},
+  {name = "fc-b", role = "computer"},
+  {name = "fc-c", role = "computer"},
+  {name = "gw-a"},
+  {name = "gw-b"},
+  {name = "wheel", segment = "wheels"},
+]
+"""
+SPEED = 'name = "speed", sender = "wheel", class = "control", bytes = 8, can_id = 0x181, '
+TORQUE = 'name = "torque", sender = "fc-a", class = "control", bytes = 8, can_id = 0x201, to = "wheel", '
+STEPS = TORQUE.replace("bytes = 8", "bytes = 0")
 
 
 def changed(folder, *replacements):
@@ -41,3 +58,19 @@ def frames(history, can_id, heard_by=None, segment="wheels"):
 
 def data(lines):
     return [line["data"] for line in lines]
+
+
+def fault(kind, node, at_ms, **more):
+    return ", ".join(
+        f"{key} = {value!r}" for key, value in dict(kind=kind, node=node, at_ms=at_ms, **more).items()
+    )
+
+
+def assert_all_crossed(history):
+    assert data(delivered(history, "speed")) == data(frames(history, "181"))
+
+
+def set_points(history):
+    """The number of each that the wheel got."""
+    number = {line["data"]: line["n"] for line in history if line["ev"] == "submit"}
+    return [number[one] for one in data(frames(history, "201", "wheel"))]

@@ -104,9 +104,9 @@ def test_a_babbler_of_low_priority_costs_its_neighbours_nothing(fly):
         ('kind = "crash", node = "wheel"', 'kind = "restart", node = "wheel"'),
         ('kind = "pause", node = "wheel"', 'kind = "repair", node = "wheel"'),
         ('kind = "bus_off", node = "wheel"', 'kind = "repair"'),
-        ('kind = "link_down", node = "gw-a", segment = "wheels"', 'kind = "repair", segment = "wheels"'),
+        ('kind = "link_down", node = "wheel", segment = "wheels"', 'kind = "repair", segment = "wheels"'),
         ('kind = "bus_down", segment = "wheels", stuck = "dominant"', 'kind = "repair", ends = "bus_down"'),
-        ('kind = "split", segment = "wheels", side = ["wheel", "gw-b"]', 'kind = "repair"'),
+        ('kind = "split", segment = "wheels", side = ["wheel", "tracker"]', 'kind = "repair"'),
     ],
 )
 def test_a_fault_silences_a_device_until_its_remedy(fly, fault, remedy):

@@ -1,48 +1,26 @@
 """Sweeps over a gateway's pace and a pair's hand-over, judged by what the device sent and received."""
 
-import json
 import re
 from pathlib import Path
 
 import pytest
 from known import known_breach
-from pair import data, delivered, frames, scenario
+from pair import (
+    NODES,
+    SPEED,
+    STEPS,
+    TORQUE,
+    assert_all_crossed,
+    data,
+    delivered,
+    fault,
+    frames,
+    scenario,
+    set_points,
+)
 
-NODES = """
-bound = {crashes = 1}
-classes = {control = 10}
-segment = [{name = "wheels", bitrate = 1_000_000, gateways = ["gw-a", "gw-b"]}]
-node = [
-  {name = "fc-a", role = "computer"},
-  {name = "fc-b", role = "computer"},
-  {name = "fc-c", role = "computer"},
-  {name = "gw-a"},
-  {name = "gw-b"},
-  {name = "wheel", segment = "wheels"},
-]
-"""
-SPEED = 'name = "speed", sender = "wheel", class = "control", bytes = 8, can_id = 0x181, '
-TORQUE = 'name = "torque", sender = "fc-a", class = "control", bytes = 8, can_id = 0x201, to = "wheel", '
 # Many of its frames wait for their gap, some for several deadlines.
 UNEVEN = SPEED + "period_ms = 200, jitter_ms = 100"
-
-
-@pytest.fixture
-def fly(simulate, history_of, tmp_path):
-    def run(stream, *faults, duration_s, seed=1, nodes=NODES):
-        (tmp_path / "vehicle.toml").write_text(f"{nodes}stream = [{{{stream}}}]\n")
-        simulate(
-            tmp_path / "vehicle.toml", scenario(tmp_path, *faults, duration_s=duration_s), "--seed", seed
-        )
-        return history_of(tmp_path / "run")
-
-    return run
-
-
-def fault(kind, node, at_ms, **more):
-    return ", ".join(
-        f"{key} = {value!r}" for key, value in dict(kind=kind, node=node, at_ms=at_ms, **more).items()
-    )
 
 
 def waits(history, least_ms):
@@ -52,10 +30,6 @@ def waits(history, least_ms):
     found = [(heard, passed) for heard, passed in times if passed > heard + least_ms]
     assert len(found) >= 3
     return found[:3]
-
-
-def assert_all_crossed(history):
-    assert data(delivered(history, "speed")) == data(frames(history, "181"))
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
@@ -136,14 +110,12 @@ def test_a_frame_near_the_view_of_a_return_is_passed_on_once_though_a_gateway_st
     assert struck
 
 
-@pytest.mark.known_failure("K8: of the frames that come in a stall, a gateway passes on only the newest")
 def test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once(fly):
     stream, crash = SPEED + "period_ms = 1", fault("crash", "gw-a", 50, restart_after_ms=50)
     back = [line["t"] for line in fly(stream, crash, duration_s=0.2) if line["ev"] == "view"][-1]
     history = fly(stream, crash, fault("pause", "gw-a", back / 1000 - 0.05, for_ms=4), duration_s=0.2)
     sent = data(line for line in frames(history, "181") if line["t"] > 90_000)
-    with known_breach():
-        assert [one for one in data(delivered(history, "speed")) if one in sent] == sent
+    assert [one for one in data(delivered(history, "speed")) if one in sent] == sent
 
 
 @pytest.mark.parametrize(
@@ -163,12 +135,6 @@ def test_a_leaver_passes_readings_on_for_as_long_as_it_must_stay(fly, keeps_it):
     got = set(data(delivered(history, "speed")))
     lost = [line["t"] for line in frames(history, "181") if line["data"] not in got]
     assert left > 680_000 and not [at for at in lost if 150_000 < at < 680_000] and len(lost) < 20
-
-
-def set_points(history):
-    """The number of each that the wheel got."""
-    number = {line["data"]: line["n"] for line in history if line["ev"] == "submit"}
-    return [number[one] for one in data(frames(history, "201", "wheel"))]
 
 
 @pytest.mark.parametrize("cut", ["link_down", "split"])
@@ -245,18 +211,6 @@ def test_a_gateways_program_gets_no_outcome_of_a_reading(kestrel, environment, h
     assert any(line["ev"] == "accept" and "via" in line for line in history_of(tmp_path / "run"))
 
 
-@pytest.fixture
-def checks_failed_by(kestrel, tmp_path):
-    def check(history):
-        history.sort(key=lambda line: line["t"])
-        (tmp_path / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in history))
-        files = "--vehicle", tmp_path / "vehicle.toml", "--history", tmp_path / "history.jsonl"
-        promises = json.loads(kestrel("check", *files, "--json", status=1).stdout)["promises"]
-        return {breach["check"] for promise in promises.values() for breach in promise["first"]}
-
-    return check
-
-
 def test_the_checker_sees_a_frame_dropped_within_a_timers_slack(fly, checks_failed_by):
     history = fly(SPEED + "period_ms = 10, min_gap_ms = 2", duration_s=0.2)
     frame = frames(history, "181")[10]
@@ -283,11 +237,9 @@ def test_the_checker_sees_a_cut_off_gateway_answer_a_newer_command(fly, checks_f
     assert checks_failed_by(history) == {"command-stale"}
 
 
-@pytest.mark.known_failure("K8: only a view makes the standby take over")
 def test_the_standby_serves_a_segment_that_the_active_gateway_has_lost(fly):
     history = fly(SPEED + "period_ms = 10", fault("link_down", "gw-a", 100, segment="wheels"), duration_s=1)
-    with known_breach():
-        assert delivered(history, "speed")[-1]["t"] > 900_000
+    assert delivered(history, "speed")[-1]["t"] > 900_000
 
 
 def test_no_command_is_lost_at_a_takeover(fly):
@@ -344,9 +296,6 @@ def test_commands_with_the_same_bytes_are_counted_at_a_takeover(fly):
         assert len(frames(history, "201", "wheel")) == 150
 
 
-STEPS = TORQUE.replace("bytes = 8", "bytes = 0")
-
-
 @pytest.mark.parametrize("pace", ["period_ms = 5", "period_ms = 8, burst = 4", "period_ms = 1.5"])
 def test_steps_that_the_standby_missed_long_before_are_not_taken_twice(fly, pace):
     for at in range(300, 308, 2):
@@ -382,7 +331,6 @@ def test_the_checker_sees_an_heir_lose_a_command(fly, checks_failed_by):
     assert checks_failed_by(history) == {"command-skipped"}
 
 
-@pytest.mark.known_failure("it cannot date readings that it never heard", "agreement/reading-repeated")
 def test_a_deaf_standby_passes_on_no_old_reading(fly):
     fast = fault("babble", "wheel", 90, own_frames=True, for_ms=12).replace("True", "true")
     deaf = fault("link_down", "gw-b", 100, segment="wheels")
@@ -390,8 +338,7 @@ def test_a_deaf_standby_passes_on_no_old_reading(fly):
     history = fly(stream, fast, deaf, fault("crash", "gw-a", 160), duration_s=0.3, nodes=SLOW)
     sent = data(frames(history, "181"))
     places = [sent.index(one) for one in data(delivered(history, "speed"))]
-    with known_breach():
-        assert places == sorted(places)
+    assert places == sorted(places)
 
 
 def test_the_checker_sees_such_a_step_taken_twice(fly, checks_failed_by):
@@ -415,10 +362,13 @@ def test_the_checker_sees_an_heir_write_a_command_that_it_had_heard(fly, checks_
     assert checks_failed_by(history) == {"command-not-due"}
 
 
-@pytest.mark.known_failure("K8: a standby cannot tell a command that it missed from one that was not written")
+@pytest.mark.known_failure(
+    "a standby cannot tell a command that it missed from one that was not written",
+    "agreement/command-repeated",
+)
 def test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once(fly):
     deaf = fault("link_down", "gw-b", 97, segment="wheels", for_ms=4)
-    history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+    history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2, judged=False)
     with known_breach():
         assert set_points(history) == list(range(100))
 
@@ -482,3 +432,22 @@ def test_a_gateway_of_many_segments_leaves_as_quickly(fly, more):
         )
         (left,) = [line["t"] / 1000 for line in history if line.get("kind") == "left"]
         assert left < at + 60
+
+
+def test_a_gateway_leaves_after_its_programs_submit_was_rejected(kestrel, environment, history_of, tmp_path):
+    (tmp_path / "wrong.py").write_text(
+        "import contextlib, kestrel\n"
+        "class Wrong(kestrel.Application):\n"
+        "    def on_start(self):\n"
+        "        with contextlib.suppress(ValueError): self.node.submit('health', bytes(5))\n"
+        "kestrel.run(Wrong())\n"
+    )
+    nodes = NODES.replace('{name = "gw-a"', '{name = "gw-a", program = ["/usr/bin/python3", "wrong.py"]')
+    (tmp_path / "vehicle.toml").write_text(f"{nodes}stream = [{{{SPEED}period_ms = 2}}, {{{HEALTH}}}]\n")
+    faults = scenario(tmp_path, fault("leave", "gw-a", 50), duration_s=0.4)
+    kestrel(
+        "run", tmp_path / "vehicle.toml", faults, "--out", tmp_path / "run", env=environment, cwd=tmp_path
+    )
+    assert [line["t"] < 200_000 for line in history_of(tmp_path / "run") if line.get("kind") == "left"] == [
+        True
+    ]

@@ -11,11 +11,15 @@ pytestmark = ON_X86
 
 @pytest.fixture(scope="module")
 def returns(binary, tmp_path_factory):
-    """The first gateway returns in short stalls, so that it finds a frame and its view waiting together."""
+    """The first gateway returns in short stalls, so that it finds a frame and its view waiting together.
+
+    The second then fails, so that the first takes over again.
+    """
     script = """start $all; sleep 0.6; cangen vcan1 -I 181 -L 8 -D i -g 6 &
         for round in $(seq 12); do
           stop KILL fc-a; sleep 0.06; start fc-a
           for stall in $(seq 30); do kill -STOP $!; usleep 4000; kill -CONT $!; usleep 300; done; sleep 0.05
+          stop KILL gw; start gw; sleep 0.2
         done
         stop TERM $all"""
     vehicle = VEHICLE.replace("period_ms = 20\nmin_gap_ms = 10", "period_ms = 20\nmin_gap_ms = 5")
@@ -44,7 +48,7 @@ def readings(history):
     return [
         one
         for one in history
-        if (one["ev"], one.get("node"), one.get("stream")) == ("deliver", "gw", "speed")
+        if (one["ev"], one.get("node"), one.get("stream")) == ("deliver", "fc-b", "speed")
     ]
 
 

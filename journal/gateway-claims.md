@@ -1,0 +1,42 @@
+# One hand-over for a pair of gateways
+
+## The problem
+
+The first gateway in the view was active, and each kept only a stream's newest frame. So a gateway that lost only its segment was never relieved, a stall or a takeover lost frames, and each return was a second hand-over with races of its own.
+Every earlier fix had added a rule for one such case.
+
+## The design
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Who is active? | Whoever was, until a view lacks it or the other's reading is delivered. The core tells a joiner who was in the view before its own, so two that join together agree. | The first in the view. No cut at a return is exact, since the joiner cannot know what the other has under way. |
+| What does a gateway keep? | Both keep the newest 32 frames that nobody has passed on. A delivery strikes off its frame and all before it. One that matches no frame makes those so far doubted, until a later one matches. | To drop the doubted ones. Their deliveries then match nothing either, and a standby behind a slow class never recovers. |
+| How fast does a backlog go? | One frame in each `min_gap_ms`, which is all that the plan has room for. | A burst, which the stack refuses and no proof covers. |
+| When is a backlog given up? | When it hardly shrinks. A device that sends in every gap would otherwise be passed on late for good, so those frames must be lost. | After 500 ms in any case. On stock adapters that lost two to four frames at each claim. |
+| How does a standby take a segment that the other has lost? | It submits a frame that the other owes. That *claim* has a place in the agreed order, and needs no new stream. | A request and a grant, on two hidden streams. See below. |
+| How does it know that the other's reading is not merely held up? | It counts four rounds in each of which the channel was idle, the log moved, and no such reading awaited delivery. | A timeout, which a jam defeats. |
+
+## What failed on the way
+
+- The first claim looked only at unconfirmed frames. A reading that was confirmed and waited for a veto was overtaken by an older one, in 3 of 500 campaign runs.
+- A reading from the active gateway was taken to show that it had written the commands before it. But one that has missed a frame of the main buses still submits, and delivers nothing. That lost commands in 2 of 300 runs with one fault at a time.
+- A claim inherited every unheard command. When a cut cable healed just then, a device on the other side got one twice, in 1 of 3,000 runs.
+- The checker took the first line of each position for the agreed order. A joiner's lines can come before the others' lines of earlier positions.
+
+## What no design can do
+
+**A write whose witnesses have both failed.** The standby is off the segment, and the active gateway fails just before or just after it writes. The survivors see the same in both runs, and a plain device says nothing. So one run loses the command or the other doubles it.
+If the standby missed no delivered reading, it sees just what it sees at a plain crash, where it must write. If it did, it leaves the commands out.
+
+**A stalled gateway's controller.** It holds a command and is off the segment, and its software stands still. To the standby that is a crash, so it writes the command. The controller sends it again when its link returns. Only hardware that gives a frame up by itself could prevent that, and Linux cannot take a frame back at all.
+
+## What is left, and could be built
+
+**Devices that send nothing,** such as those that only answer commands. The standby then has no reading to claim with, and it cannot tell the other's dead link from its own. To write on suspicion would double commands after one fault of the standby's link.
+The active gateway knows that its writes fail, but has no stream to say so. A hidden stream for each gateway would do. It changes the plan and the proofs of every such vehicle, gives programs messages that they do not know, and needs a place among the streams of stored and resumed runs. I did not build it.
+
+**A cut that ends before the claim.** The active gateway passes on a newer frame first, and an older one may not follow. It could wait after each silence, but that would delay every reading of a device that sends on change.
+
+## Cost
+
+A gateway needs about 600 bytes for each stream of its segments, where it needed about 130. Readings are older for a while after a takeover. A claim and the wait after it take about twice `removal_ms`, and on stock adapters that outlasts the default timeout of commands.

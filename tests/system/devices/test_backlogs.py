@@ -1,0 +1,113 @@
+"""What comes while a gateway stalls, fails or returns still crosses, once and in order."""
+
+import pytest
+from known import known_breach
+from pair import NODES, SPEED, STEPS, TORQUE, assert_all_crossed, data, delivered, fault, frames, set_points
+
+PATIENT = NODES.replace("control = 10", "control = 100")
+
+
+def views(history):
+    return [line["t"] / 1000 for line in history if line["ev"] == "view" and line["node"] == "fc-b"]
+
+
+@pytest.mark.parametrize("kind", ["pause", "link_down", "crash"])
+def test_every_frame_of_a_gateways_absence_crosses(fly, kind):
+    for length in 3, 5, 9, 14, 30:
+        away = fault(kind, "gw-a", 104, **{"restart_after_ms" if kind == "crash" else "for_ms": length})
+        history = fly(SPEED + "period_ms = 1", away, duration_s=0.5)
+        assert_all_crossed(history)
+        submits = {line["data"]: line["t"] for line in history if line["ev"] == "submit"}
+        waits = [submits[line["data"]] - line["t"] for line in frames(history, "181")]
+        assert max(waits) > 2000 and waits[-1] < 30
+
+
+def test_a_gateway_does_not_stay_behind_a_device_that_leaves_it_no_room(fly):
+    history = fly(SPEED + "min_gap_ms = 1", fault("pause", "gw-a", 104, for_ms=4), duration_s=0.8)
+    sent, submits = frames(history, "181"), [line for line in history if line["ev"] == "submit"]
+    assert 1 <= len(sent) - len(submits) <= 4 and data(submits[:550]) == data(sent[:550])
+    assert submits[-1]["data"] == sent[-1]["data"] and submits[-1]["t"] < sent[-1]["t"] + 1100
+
+
+@pytest.mark.parametrize("node", ["gw-a", "gw-b"])
+def test_a_gateway_that_misses_frames_at_a_return_costs_no_reading(fly, node):
+    stream, crash = SPEED + "period_ms = 1", fault("crash", "gw-a", 0, restart_after_ms=300)
+    back = views(fly(stream, crash, duration_s=0.35))[-1]
+    for step in range(8):
+        history = fly(
+            stream, crash, fault("link_down", node, back - 0.05 * step, for_ms=0.1), duration_s=0.35
+        )
+        assert_all_crossed(history)
+
+
+def test_the_last_frame_of_a_burst_crosses_at_a_return(fly):
+    stream, crash = SPEED + "period_ms = 900, min_gap_ms = 10, offset_ms = 800", fault(
+        "crash", "gw-a", 0, restart_after_ms=100
+    )
+    back = views(fly(stream, crash, duration_s=0.2))[-1]
+    for lead in 10.2, 11, 12:
+        burst = f'kind = "babble", node = "wheel", own_frames = true, at_ms = {back - lead}, for_ms = 10.5'
+        history = fly(stream, crash, burst, duration_s=0.2)
+        assert data(delivered(history, "speed"))[-1] == data(frames(history, "181"))[-1]
+
+
+@pytest.mark.parametrize("stream", [TORQUE, STEPS], ids=["torque", "steps"])
+def test_a_standby_that_has_just_joined_inherits(fly, stream):
+    stream, away = stream + "period_ms = 2", fault("crash", "gw-b", 20, restart_after_ms=80)
+    back = views(fly(stream, away, duration_s=0.2, nodes=PATIENT))[-1]
+    for after in 1, 3, 8, 20:
+        history = fly(stream, away, fault("crash", "gw-a", back + after), duration_s=0.2, nodes=PATIENT)
+        assert data(frames(history, "201", "wheel")) == data(delivered(history, "torque"))
+
+
+def test_a_standby_that_missed_a_command_inherits_the_later_ones(fly):
+    streams = f"{TORQUE}period_ms = 50, offset_ms = 1}}, {{{SPEED}period_ms = 5"
+    deaf = fault("link_down", "gw-b", 45, segment="wheels", for_ms=20)
+    for at in range(94, 101, 2):
+        history = fly(streams, deaf, fault("crash", "gw-a", at), duration_s=0.2)
+        assert "gw-b" not in frames(history, "201")[1]["heard_by"] and set_points(history) == [0, 1, 2, 3]
+
+
+def test_a_standby_that_missed_a_reading_repeats_no_command_of_that_time(fly):
+    deaf = fault("link_down", "gw-b", 94, segment="wheels", for_ms=7)
+    streams = f"{TORQUE}period_ms = 2}}, {{{SPEED}period_ms = 2"
+    got = set_points(fly(streams, deaf, fault("crash", "gw-a", 100), duration_s=0.2))
+    assert got == sorted(set(got)) and len(got) >= 98
+
+
+def test_a_set_point_that_shares_an_identifier_costs_no_command(fly):
+    set_point = TORQUE.replace("torque", "rate").replace("0x201", "0x101") + "period_ms = 3, repeat = true"
+    reset = TORQUE.replace("torque", "reset").replace("0x201", "0x101") + "period_ms = 900, offset_ms = 800"
+    streams = f"{TORQUE}period_ms = 2}}, {{{set_point}}}, {{{reset}"
+    assert set_points(fly(streams, fault("crash", "gw-a", 104), duration_s=0.2)) == list(range(100))
+
+
+def test_steps_are_counted_when_a_stalled_gateway_writes_only_the_first(fly):
+    for length in 5.5, 6, 6.5:
+        faults = fault("pause", "gw-a", 104, for_ms=length), fault("crash", "gw-a", 104.1 + length)
+        history = fly(STEPS + "period_ms = 1", *faults, duration_s=0.2, nodes=PATIENT)
+        assert any(line["sent_by"] == ["gw-a"] and line["t"] > 105_000 for line in frames(history, "201"))
+        assert len(frames(history, "201", "wheel")) == 200
+
+
+def test_the_checker_sees_a_frame_of_a_stall_dropped(fly, checks_failed_by):
+    stream = SPEED + "period_ms = 10, min_gap_ms = 2, offset_ms = 8"
+    history = fly(stream, fault("pause", "gw-a", 104, for_ms=5), duration_s=0.2)
+    history.append(frames(history, "181")[0] | {"t": 105_000, "queued": 104_800, "frame": "181#" + "00" * 8})
+    assert checks_failed_by(history) == {"reading-lost"}
+
+
+@pytest.mark.known_failure("nothing can stop a stalled gateway's controller", "agreement/command-repeated")
+def test_a_command_in_a_stalled_controller_that_is_off_the_segment_acts_once(fly):
+    faults = fault("link_down", "gw-a", 95, segment="wheels", for_ms=45), fault("pause", "gw-a", 105)
+    history = fly(TORQUE + "period_ms = 50, offset_ms = 1", *faults, duration_s=0.2, judged=False)
+    with known_breach():
+        assert set_points(history) == [0, 1, 2, 3]
+
+
+def test_the_checker_sees_an_heir_write_a_command_that_it_had_missed(fly, checks_failed_by):
+    history = fly(TORQUE + "period_ms = 50, offset_ms = 45", fault("crash", "gw-a", 100), duration_s=0.14)
+    last = [line for line in history if line["ev"] == "frame"][-1]
+    last["heard_by"].remove("gw-b")
+    history.append(last | {"t": round(views(history)[-1] * 1000) + 600, "sent_by": ["gw-b"]})
+    assert checks_failed_by(history) == {"command-repeated"}
