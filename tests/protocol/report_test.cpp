@@ -26,6 +26,14 @@ TEST(Reports, NeverClaimMoreThanIsHeldOrLessThanIsLacked) {
   }
 }
 
+TEST(Reports, CrossTheHoleBetweenTwoErasInAFewSteps) {
+  for (Position length = 1; length < era_base(3); length += length / 7 + 1) {
+    int steps = 0;
+    for (Position from = 0; from < length; from = heard({{from, length}}).range.end) ++steps;
+    EXPECT_LE(steps, 6) << length;
+  }
+}
+
 TEST(Reports, NameEverySeatOrWhatWasKept) {
   EXPECT_EQ(heard({{7, 9}, 0x1FF}).without, 0x1FF);
   const Report complaint = heard({{7, 9}, 0b010, 999, true});

@@ -13,6 +13,9 @@ KEPT = {
     "the last holder keeps being cut off": [5197, 20037, 20289, 20751],
     "the last holder keeps restarting": [20122, 20445],
     "both buses keep dying": [20392, 30346],
+    "a complaint is stale when the buses return": [61370, 63526],
+    "holders take the pages from each other after a cut": [62051, 62163],
+    "a new era's rinses meet the first pages": [62559, 63021],
 }
 # Likewise, with the most messages that one of them may lose.
 LOST = {

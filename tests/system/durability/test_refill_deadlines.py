@@ -60,14 +60,9 @@ def test_five_swaps_in_five_seconds(simulate, tmp_path):
     simulate(vehicle, tmp_path / "swaps.toml")
 
 
-@pytest.mark.known_failure("a new computer's rinse waits for the last copies", "recovery/rejoin-time")
-def test_an_old_and_an_empty_disk_in_the_middle_of_a_refill(kestrel, failures_of, tmp_path):
+def test_an_old_and_an_empty_disk_in_the_middle_of_a_refill(kestrel, tmp_path):
     def simulate(*files):
-        result = kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
-        failed = failures_of(result, tmp_path / "run")
-        assert failed.keys() <= {"recovery/rejoin-time"}, failed  # test_refill.py has its ceiling
-        with known_breach():
-            assert not failed, result.stdout
+        kestrel("run", *files, "--in-process", "--out", tmp_path / "run")
 
     test_refill.run_script(simulate, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 

@@ -84,9 +84,6 @@ MARKS = {
         "durability/lost",
         "membership/correct-removed",
     ),
-    "at the last moment, as the first computer flaps": pytest.mark.known_failure(
-        "its last rejoin waits too long for scarce entries", "recovery/rejoin-time"
-    ),
 }
 
 

@@ -1,11 +1,8 @@
 """One swap, where a sync takes 20 ms."""
 
-import pytest
-from known import known_breach
 from test_refill_pace import swaps, write_scenario
 
 
-@pytest.mark.known_failure("a refill holds up the syncs that accepts wait for", "timeliness/accept-time")
 def test_one_swap_makes_no_accept_late_on_slow_disks(kestrel, failures_of, root, tmp_path):
     vehicle, failed = root / "tests/system/vehicles/slow-disks.toml", set()
     for seed, node, at_ms in (8, "c3", 458), (9, "c4", 518), (27, "c2", 566), (30, "c0", 538):
@@ -13,6 +10,4 @@ def test_one_swap_makes_no_accept_late_on_slow_disks(kestrel, failures_of, root,
         out = tmp_path / f"run-{seed}"
         result = kestrel("run", vehicle, scenario, "--seed", seed, "--in-process", "--out", out, status=None)
         failed |= failures_of(result, out).keys()
-    assert failed <= {"timeliness/accept-time"}
-    with known_breach():
-        assert not failed
+    assert not failed

@@ -7,7 +7,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from known import known_breach
 from runs import summary_of
 
 FAULTS = """duration_s = 1.0
@@ -17,7 +16,6 @@ fault = [
   {kind = "burst", bus = "a", frames = 50, at_ms = 800},
 ]"""
 HARD = sorted((Path(__file__).parent / "hard").iterdir())
-OPEN = {"refill-from-a-busy-adapter": pytest.mark.known_failure("it is 2% late", "recovery/refill-time")}
 
 
 @pytest.fixture
@@ -75,13 +73,10 @@ def test_some_node_is_left_to_acknowledge_a_rinse(simulate):
     simulate(Path(__file__).parent / "slow-bus.toml", "--seed", 133228096, "--duration", 0.505)
 
 
-@pytest.mark.parametrize(
-    "folder", [pytest.param(one, id=one.name, marks=OPEN.get(one.name, ())) for one in HARD]
-)
+@pytest.mark.parametrize("folder", HARD, ids=lambda folder: folder.name)
 def test_a_run_that_once_broke_a_promise_keeps_them(simulate, folder):
-    summary = simulate(folder / "vehicle.toml", folder / "scenario.toml", judged=folder.name not in OPEN)
-    with known_breach():
-        assert summary["violations"] == 0
+    summary = simulate(folder / "vehicle.toml", folder / "scenario.toml")
+    assert summary["violations"] == 0
 
 
 def test_no_outage_restarts_the_group(simulate, flatsat, tmp_path):

@@ -88,6 +88,9 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
   }
   if (offer.goes_on && seat == stream_.server) {
     stream_.insists = false;
+    stream_.known = true;
+    if (stream_.reached == kNoPosition) stream_.reached = offer.from;
+    stream_.without = offer.without;
     return;
   }
   // One that has changed in its mailbox may go twice.
@@ -171,7 +174,10 @@ void Copier::on_report(Seat seat, const Report& report) {
     hopeful_ = prompt_ = false;
     report_if_held(range.first);
   }
-  if (std::popcount(without) > 1 && (without & server()) != 0) stream_.known = false;
+  if (std::popcount(without) < 2) return;
+  if ((without & server()) != 0) stream_.known = false;
+  // It has missed the offer, and would say this again and again.
+  stream_.insists |= sends() && scarcity_of(without) < scarcity_of(stream_.without);
 }
 
 void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan kept) {
@@ -196,10 +202,10 @@ void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan
   stream.strays = 0;
   if (use.owner == context_.seat) return;
   const bool head = is_head(frame);
-  const bool broken = stream.reading && ((head && stream.frames > kMostLeftOver) || !readable);
+  // A head in mid-page may be the answer to a complaint. If a page was missed, the next one shows that.
+  const bool broken = stream.reading && !readable;
   if (head && !readable) kept_ = {};
   kept_[use.owner] = kept;
-  stream.frames = std::min(stream.frames + 1, kMostLeftOver + 1);
   stream.reading = readable;
   if (head) stream.unreadable = stream.complaints = stream.complainers = 0;
   stream.unreadable += readable ? 0 : 1;
@@ -208,11 +214,6 @@ void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan
   stream.unreadable = -kComplaintGap;
   const bool is_sure = stream.reached != kNoPosition && !stock_from(store(), stream.reached).held;
   const bool is_alone = is_sure && (stream.without & standing_.present) == own();
-  if (readable) {
-    stream.unreadable = 0;
-    if (is_sure) report_gap(stream.reached, is_alone);
-    return;
-  }
   if (++stream.complaints > (is_alone ? kMostVainReports : 1)) return;
   if (is_sure || lacks_need() || (table_.listed() & own()) == 0)
     report_gap(is_sure ? stream.reached : likeliest_gap(), true);
@@ -244,6 +245,8 @@ void Copier::on_page(Seat seat, const Page& page, bool needless) {
     const Position gap = store().held_below(page.from).value_or(Range{0, store().retained_from()}).end;
     if (gap < page.from) report_gap(gap, false);
   } else if (expected < page.from) {
+    // Any other that has missed them says so too.
+    table_.on_copied({expected, page.from}, standing_.present & ~own());
     report_gap(expected, false);
   }
 }
@@ -365,7 +368,8 @@ void Copier::poll_server(Yield yield) {
 }
 
 Nanos Copier::poll_offer(Yield yield, bool lists_come) {
-  const bool outbids = (own_need_->without & server()) != 0 && (!stream_.known || is_scarcer(*own_need_));
+  const bool outbids = (own_need_->without & server()) != 0 &&
+                       (stream_.known ? is_scarcer(*own_need_) : (need_->holders & own()) != 0);
   const bool follows_on = is_first() || (stream_.server == context_.seat && (need_->holders & own()) != 0);
   const bool at_once =
       stream_.flows ? outbids : follows_on && (!lists_come || stream_.server == context_.seat);
@@ -405,13 +409,13 @@ bool Copier::is_unanswered() const {
 Nanos Copier::poll_report() {
   const bool prompt = std::exchange(prompt_, false);
   if (!(lacks_need() || standing_.adrift) || standing_.failing || transmitter_.has(kReportTag)) return kNever;
-  const Timing& timing = context_.timing;
   const Nanos stopped_at = turn(place() + 3 * vain_reports_);
   const bool stopped = context_.now >= stopped_at || (prompt && !stream_.flows);
   if (stopped && vain_reports_ >= kMostVainReports) return kNever;
   if (!stopped) {
     if (!lacks_need() || !stream_.flows || !is_scarcer(*need_)) return stopped_at;
-    Nanos due = reported_at_ + (hopeful_ ? kReportGapBits * context_.plan.pace() : timing.retry);
+    const Nanos gap = kReportGapBits * context_.plan.pace();
+    Nanos due = reported_at_ + (hopeful_ ? gap : awaits_holder() ? 2 * gap : context_.timing.retry);
     due = std::max(due, offered_at_) + stagger(need_->lackers);
     if (context_.now < due && !prompt) return std::min(due, stopped_at);
   }

@@ -67,6 +67,8 @@ class Copier {
   [[nodiscard]] bool would_resume() const {
     return (stream_.without & standing_.present) == own() && kept_of(stream_.reached) != 0;
   }
+  // What it needs most cannot come from the computer that is sending.
+  [[nodiscard]] bool awaits_holder() const { return lacks_need() && (need_->holders & server()) == 0; }
   [[nodiscard]] Nanos offered_at() const { return offered_at_; }
 
  private:
@@ -76,7 +78,6 @@ class Copier {
     Seat server = kNoSeat;
     SeatSet without = 0;      // as in Need
     SeatSet complainers = 0;  // have reported that they cannot read that page
-    int frames = 0;           // since the offer, up to a few
     int strays = 0;           // frames in a row from another server
     int unreadable = 0;       // parts
     int complaints = 0;       // its own, of that page
@@ -84,7 +85,7 @@ class Copier {
     bool served = false;      // a page has passed
     bool known = false;       // how scarce its entries are
     bool misses_own = false;  // the offer does not name this disk, which lacks its entries
-    bool insists = false;     // on its own offer, since another server has not heard it
+    bool insists = false;     // on its own offer, since another computer has not heard it
     bool closed = false;
     bool reading = false;
   };

@@ -3,22 +3,27 @@
 namespace kestrel::protocol::core {
 namespace {
 
-// A length is a count and a shift. With the highest shift it counts eras, and with the highest count too it
-// has no end. The frame's code has the count's lowest bits.
+// A length is a count and a shift. With the highest shift the count is a floating-point number, which reaches
+// across the holes between eras, and the highest of those has no end. The frame's code has its lowest bits.
 constexpr int kShiftBits = 4;
 constexpr int kLengthCountBits = 7;
 constexpr Position kMostCount = (1 << kLengthCountBits) - 1;
-constexpr int kInEras = (1 << kShiftBits) - 1;
+constexpr int kFloating = (1 << kShiftBits) - 1;
+
+constexpr Position length_from(Position count, int shift) {
+  if (shift < kFloating) return count << shift;
+  return count < kMostCount ? (8 + count % 8) << (kFloating + 3 + count / 8) : kLastPosition;
+}
 
 std::pair<Position, int> length_of(Range range, bool rounds_up) {
   const Position length = range.end - range.first;
-  for (int shift = 0; shift < kInEras; ++shift) {
+  for (int shift = 0; shift < kFloating; ++shift) {
     const Position count = rounds_up ? ((length - 1) >> shift) + 1 : length >> shift;
     if (count <= kMostCount) return {count, shift};
   }
-  const Position eras = (range.end >> kEraShift) - (range.first >> kEraShift);
-  if (rounds_up) return {std::min(eras + 1, kMostCount), kInEras};
-  return eras == 0 ? std::pair(kMostCount, kInEras - 1) : std::pair(std::min(eras, kMostCount - 1), kInEras);
+  Position count = 0;
+  while (count < kMostCount && length_from(count, kFloating) < length) ++count;
+  return {rounds_up || length_from(count, kFloating) <= length ? count : count - 1, kFloating};
 }
 
 }  // namespace
@@ -40,9 +45,7 @@ Report Report::read(const can::Frame& frame) {
   const Position count = in.get(kLengthCountBits - kCodeBits) << kCodeBits | code_of(frame, true);
   const Position first = in.get(kPositionBits);
   const auto shift = static_cast<int>(in.get(kShiftBits));
-  const Position end = shift < kInEras      ? first + (count << shift)
-                       : count < kMostCount ? ((first >> kEraShift) + count) << kEraShift
-                                            : kLastPosition;
+  const Position end = first + length_from(count, shift);
   const auto rider = static_cast<std::uint16_t>(low_bits(rider_of(frame), kKeptBits));
   Report report{.range = {first, std::min(end, kLastPosition)}, .complains = rider != rider_of(frame)};
   (report.complains ? report.kept : report.without) = rider;
