@@ -39,6 +39,9 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | A resumed live backup is excused | Fixed by another developer: Timeliness is then `not judged`. | `test_disks_that_were_copied_one_after_another_resume_without_a_breach` |
 | K20: an export without its votes; a sender's pause | Open. A listener hears the same as from computers that pause, or from a sender that is slow. | expected to fail: `test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message`, `test_a_capture_is_not_blamed_for_a_senders_pause` |
 | K73: unrelated clocks | Without a shared frame nothing gives their offset. The remark [now says so](bugs/decode-invents-a-clock-skew.md). | `test_unrelated_clocks_that_share_no_frame_are_not_set_back` |
+| `Outline::drop` leaves gaps | Ruled out. | `Outline.HasJustTheDroppedVolumesAsGapsInWhateverOrderTheyGo` |
+| `decode` exits with 2 after a resume with a changed vehicle | No breach. Only the record has the streams' places, and the message says to give the folder. | `test_a_changed_resume_is_decoded_by_its_folder` |
+| passing-read-errors-are-called-lost-under-retention | Left as it is, by reading alone. If no disk can read an entry as the limit passes it, nothing shows that it could ever have been read again. To pass that would be a new excuse. | none |
 
 ## What would close K16
 
