@@ -188,8 +188,7 @@ TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
       EXPECT_GT(std::max(one, other), 1950ms) << hardware << ", " << seed;
     }
   }
-  // A known failure: on stock adapters the challenge can end after that.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(late, 0);
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.
