@@ -590,3 +590,12 @@ The developer of the gateways (a model) made these changes. They have had no sec
 | `test_no_reading_is_doubled_when_the_first_gateway_returns`, `test_a_reading_that_both_gateways_pass_on_is_seen` | They need the first gateway to take over again, which a return no longer causes. Each round now also kills the second, and deliveries are read at a computer. The assertions are the same. |
 | Three known failures of `test_hand_over.py` | They pass, and have lost their marks. Its tests of a return are unchanged, but no hand-over happens there any more. |
 | `Gateways` | Stricter: it follows each device's frames and receipts, and demands a stall's frames and a claim. **Gentler:** a gateway may submit a frame that is not its newest, a standby may submit a claim, and readings may wait after a claim or while a command cannot be written. A killed gateway's controller may send one command that was due. |
+
+## With the second round after an objection
+
+| test | change |
+| --- | --- |
+| `VetoSweep.AMisreadingIsStillDeliveredByAReaderThatMissesTheVeto` | It is cured, and is now `VetoSweep.NoMisreadingIsDeliveredByAReaderThatMissesTheVeto`. It shares its loop with `…IfItsSenderStopsAtOnce`, which now leaves out misreadings that draw no veto. |
+| `test_a_guarded_babbler_that_repeats…`, `test_a_leaver_does_not_keep_a_failed_sensor…` | They are cured, and have lost their marks. |
+| `harsh.stalled-leaders-9`, `OnlyOneOfTwoBusyGroups…` | They pass, and have lost their marks. No cure was traced, so their known issues stay. |
+| `stander-dies-while-it-is-probed` | It now ends in a carry, so it must reach `mismatch` in place of `restart`. |

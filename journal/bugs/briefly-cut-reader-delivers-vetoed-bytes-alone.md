@@ -17,10 +17,16 @@ A carry made the same mistake. A majority's vouches spoke for a frame even again
 | A carrier doubts confirmed frames too, until they are delivered or a majority still has them. | 196 of 3,432 |
 | Nothing outvotes a sender that answers, and a vetoed computer says so in its stand. | 7 of 3,432 |
 | A carry waits for the answers, and is taken back if one raises a doubt. Four of the seven were a slip of ours, at a joiner. | 0 of 8,161 |
+| The savings below, on 800 fresh vehicles. | 4 of 6,762 |
+| Only a vouch that matches shows that its computer has kept the log. One of those savings had counted any. | 2 of those 4 |
 
-**Cost.** As first built, 15 more of 7,000 campaign runs failed, by their deadlines. Four changes left two: every computer answers a request for that round, a timer that ends in the middle of a frame waits for that frame,
-a muster is no silence, and vouches that were sent after a silence count as its second round. Both are Kestrel-9's, with two computers failed, at 2.1 ms.
-Restarts are unchanged, at 2,816 in those runs. A carry waits 0.3 ms longer for a dead sender. The model `all` counts the second round. An objection now wakes every node.
+**Still open.** In those two, the returning reader destroys a later frame of the sender's. The sender then cannot tell how many of its frames were kept, and sends no complete veto. That is our reading of their frames, and no cure was tried.
+To try: let it send that frame again before its veto, or name in the veto the frame that it is unsure of.
+
+**Cost.** As first built, 15 more of 7,000 campaign runs failed, by their deadlines. These savings left none of them: releases fill the vetoes' time, every computer answers a request for a second round, a timer that ends in the middle of a frame waits for that frame,
+a muster is no silence, and vouches that were sent after a silence count as its second round. The releases also cured the `late` flags behind a babbler's objections.
+With software that takes over 47 bit times to react, a second round is still common, and can make an urgent message late: 3.2 ms for 2.3 in `swaps-new-disk-keeps-losing-its-links`.
+Those campaigns have 2,817 restarts, for 2,816. A carry waits 0.3 ms longer for a dead sender. The model `all` counts the second round, which adds 0.9 ms to its bounds. An objection or a release now wakes every node.
 
 **Rejected.** A second round after every objection would also cover a cut of both cables whose far side stays busy. It adds 0.4 ms to each return from a cut, and our first form showed what that costs.
 

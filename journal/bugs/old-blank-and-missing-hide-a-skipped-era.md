@@ -53,3 +53,12 @@ K14 names what this entry first left, and the blocks have cured both of its case
 No design can start five computers with A missing, B blank and C failing. That founding reads C, D and E, and writes only B, D and E. Within the stated limits, B can be replaced again,
 D put back, and E missing instead of A. That founding reads A, C and D as they were, and must choose higher positions than the first. But the same two can happen in the other order, from the same bytes.
 Each would have to be above the other.
+
+## Nine computers, and the long era
+
+That argument does not carry over to nine computers with f = 4. Call a founding with five written disks (b, m), by its blank and missing ones. It writes all but the m. To see none of that, the next needs 5 − m old disks,
+so the limits allow it at most m − 1 blank and m − 1 missing. So (0, 4) can be hidden from (1, 3), (2, 2) and (3, 1), and (1, 3) from (2, 2), and there is no circle. A design exists: blocks within blocks, one level for each step.
+With 256 calls at each level, a founding of the last sort takes 256² × 9 numbers, and a vehicle could have 14 of them. It needs the wider era numbers of [a new disk format](rebooting-computer-uses-up-the-eras.md), and was not built.
+
+The long era is now the expected failure `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears`. The arithmetic of the blocks holds for it too: four unchanged disks choose one position, and three computers can use up all below it.
+So a design must either stop those three or let positions go back. Stopping is the better, and is not built: a running era would have to learn that four disks have synced a block before it enters the next.

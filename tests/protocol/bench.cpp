@@ -37,6 +37,13 @@ void Station::replace_disk(bool commissioned) {
   if (commissioned) disk::commission(medium_);
 }
 
+void Station::age_disk(Era numbers) {
+  disk::DiskLog disk(medium_);
+  disk.write_era(disk.era() + numbers);
+  disk.sync();
+  EXPECT_TRUE(disk.finish_sync());
+}
+
 void Station::start(const deploy::Deployment* deployment) {
   attempted_.clear();
   if (medium_) disk_ = std::make_unique<disk::DiskLog>(reads_fail ? unreadable(medium_) : medium_);

@@ -45,6 +45,8 @@ class Station final : can::Controllers, Listener {
   // While it is off: a disk as it was commissioned, which is the oldest that there can be, or else a blank
   // one.
   void replace_disk(bool commissioned);
+  // While it is off: as if its last era had outgrown so many numbers, which takes days for each.
+  void age_disk(Era numbers);
   void submit(StreamId stream);
   void hear(const can::Frame& frame);
   [[nodiscard]] bool running() const { return stack_ != nullptr; }
