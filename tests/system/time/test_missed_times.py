@@ -96,3 +96,11 @@ def test_a_cut_of_one_computer_that_ends_in_a_tick_costs_no_deadline(simulate, r
         cut = fault("link_down", tick_ms - 7.657, node=node, bus="both", for_ms=for_ms)
         summary = simulate(root / "vehicles/kestrel-9.toml", write_scenario(tmp_path, 0.42, cut, seed=3))
         assert summary["exclusions"] == 1
+
+
+def test_brief_cuts_of_one_computer_cost_no_deadline_with_slow_software(simulate, root, tmp_path):
+    vehicle = tmp_path / "vehicle.toml"
+    six = (root / "vehicles/six-nodes.toml").read_text()
+    vehicle.write_text(six.replace("[classes]", "[hardware]\nreaction_us = 50\n[classes]"))
+    cuts = fault("link_down", 50, node="fc-b", every_ms=61.137, for_ms=0.15)
+    assert simulate(vehicle, write_scenario(tmp_path, 20, cuts))["exclusions"] > 10
