@@ -9,6 +9,8 @@ With four computers, two unreadable disks and then the other two did the same.
 
 **Fix.** A computer whose disk may hide an era backs no call, so it counts as missing. Beside another disk that really is blank, the call also skips as far as it does for a missing computer.
 
+The tester's check then showed such a disk opening during the call that waited for it, since a refill had written to it. Its era was never read again. It now is, and its computer leaves that call.
+
 **Cost.** The group waits while the written, readable disks are no majority. Four computers with two unreadable disks used to start.
 
-**Test.** `UnreadableDisks.HideNoEraFromAFounding`, with three, four and five computers. Without the fix each founds one era twice.
+**Test.** `UnreadableDisks.HideNoEraFromAFounding`, with three, four and five computers. Without the fix each founds one era twice. `UnreadableDisks.ShowTheirEraIfTheyOpenDuringACall`.

@@ -29,7 +29,7 @@ class BadSectors final : public Medium {
 };
 
 // All of its newest segment.
-inline std::shared_ptr<Medium> unreadable(const std::shared_ptr<Medium>& sound) {
+inline std::shared_ptr<BadSectors> unreadable(const std::shared_ptr<Medium>& sound) {
   auto medium = std::make_shared<BadSectors>();
   medium->sound = sound;
   medium->bad_segment = sound->segments().back();

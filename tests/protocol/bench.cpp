@@ -1,7 +1,5 @@
 #include "bench.hpp"
 
-#include "../disk/bad_sectors.hpp"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -46,7 +44,8 @@ void Station::age_disk(Era numbers) {
 
 void Station::start(const deploy::Deployment* deployment) {
   attempted_.clear();
-  if (medium_) disk_ = std::make_unique<disk::DiskLog>(reads_fail ? unreadable(medium_) : medium_);
+  if (reads_fail) unreadable_ = unreadable(medium_);
+  if (medium_) disk_ = std::make_unique<disk::DiskLog>(reads_fail ? unreadable_ : medium_);
   const std::uint64_t entropy = vehicle::Random(bench_.seed_, node_, ++life_).next();
   if (deployment == nullptr) deployment = bench_.deployment_.get();
   stack_ = deployment->make_stack(node_, {*this, *this, disk_.get(), nullptr, entropy});

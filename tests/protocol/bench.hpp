@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 
+#include "../disk/bad_sectors.hpp"
 #include "deploy/core_layout.hpp"
 #include "deploy/deployment.hpp"
 #include "disk/disk_log.hpp"
@@ -47,6 +48,8 @@ class Station final : can::Controllers, Listener {
   void replace_disk(bool commissioned);
   // While it is off: as if its last era had outgrown so many numbers, which takes days for each.
   void age_disk(Era numbers);
+  // After a start at which `reads_fail`.
+  void mend_reads() { unreadable_->bad = {}; }
   void submit(StreamId stream);
   void hear(const can::Frame& frame);
   [[nodiscard]] bool running() const { return stack_ != nullptr; }
@@ -91,6 +94,7 @@ class Station final : can::Controllers, Listener {
   std::vector<std::pair<Passage, can::Frame>> attempted_;  // in this life
   std::vector<std::shared_ptr<disk::Medium>> lost_disks_;
   std::shared_ptr<disk::Medium> medium_;
+  std::shared_ptr<disk::BadSectors> unreadable_;
   std::unique_ptr<disk::DiskLog> disk_;
   std::shared_ptr<Stack> stack_;
   std::array<std::optional<Loaded>, can::kMaxMailboxes> mailboxes_;
