@@ -4,10 +4,10 @@
 
 **How it showed.** With `disk_sync_ms = 20` and five computers, one replaced disk made accepts take over 50 ms in 8 of 50 drawn swaps. Before the refill had its new steering, none did.
 
-**Cause.** Not traced. The tester read it as holders flushing for every page while they lack the blank disk's list.
+**Cause.** A computer syncs at once for a page or a closed hole, and does not announce that sync. If it began just before an announcement was due, that waited for it, so two were 40 ms apart.
 
-**Fix.** **Open,** and a regression. The cure that followed from that reading did not help. The steering stays, since it keeps more data.
+**Fix.** Where an accept has no time for two syncs, the announced sync begins beside such a one. Doing that on every disk was tried first: the further announcements cost a refill on Kestrel-9 77 messages.
 
-**Cost.** Late accepts.
+**Cost.** Slow disks have a second sync under way during a refill.
 
-**Test.** `test_one_swap_makes_no_accept_late_on_slow_disks`, a known failure.
+**Test.** `test_one_swap_makes_no_accept_late_on_slow_disks`.

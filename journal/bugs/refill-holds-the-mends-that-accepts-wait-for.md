@@ -1,4 +1,4 @@
-# refill-holds-the-mends-that-accepts-wait-for (open)
+# refill-holds-the-mends-that-accepts-wait-for
 
 **Found by** a model tester, who tried to break [the refill's changes](../refill-beside-repeating-faults.md). Its folder has this name.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: two rejoins in 200 ms make the refill go first, and that holds the mend which accepts wait for.
 
-**Still open.** No fix was tried. Mends could be let through while nothing is scarce, but what that costs in lost data has not been measured.
+**Fix.** A mend waits only while more than f disks are lost.
+
+**Cost.** Its pages take the refill's time. That was not measured by itself.
 
 **Test.** `refill-holds-the-mends-that-accepts-wait-for`.

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 from inputs import VEHICLES
+from known import known_breach
 from runs import summary_of
 from sketches import crash, fault, write_scenario
 
@@ -64,3 +65,12 @@ def test_a_replay_ends_on_a_slow_bus_that_is_rarely_idle(fetch_often):
     """Its answers wait for longer than a lost one is awaited on an idle bus."""
     vehicle = (VEHICLES / "rarely-idle.toml").read_text()
     assert fetch_often(vehicle, "replay(self.end - 100, self.end)", 1000, 6)[0] < 2500
+
+
+@pytest.mark.known_failure("a fetch ranks below all data")
+def test_a_fetch_ends_on_a_bus_with_no_spare_time(fetch_often, six, tmp_path):
+    raw = 'name = "raw"\nsender = "camera"\nclass = "bulk"\nbytes = 8\nperiod_ms = 3.6\nburst = 10\n'
+    took = fetch_often(f"{six.read_text()}\n[[stream]]\n{raw}", "replay(self.end - 100, self.end)", 500, 2.5)
+    assert summary_of(tmp_path / "run")["bus_load"]["a"] > 0.99
+    with known_breach():
+        assert took and took[0] < 2000  # the data stops then
