@@ -26,16 +26,16 @@ def process_state(pid):
 
 
 class Running:
-    def __init__(self, binary, arguments, folder, log, env=None, stdin=None):
+    def __init__(self, binary, arguments, folder, log, env=None, **options):
         self.binary, self.folder, self.log = binary, Path(folder), Path(log)
         with self.log.open("w") as output:
             self.process = subprocess.Popen(
                 [binary, *map(str, arguments)],
-                stdin=stdin,
                 stdout=output,
                 stderr=output,
                 start_new_session=True,
                 env={**os.environ, **(env or {})},
+                **options,
             )
 
     def __enter__(self):

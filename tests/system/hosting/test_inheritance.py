@@ -1,6 +1,7 @@
 """No result depends on the signals, descriptors, umask or terminal that a command inherits."""
 
 import fcntl
+import functools
 import json
 import os
 import resource
@@ -112,9 +113,9 @@ def test_a_command_whose_result_is_its_output_fails_without_it(kestrel, recorded
 @pytest.mark.parametrize("nohup", [False, True])
 def test_a_hangup_winds_a_run_up_unless_it_is_under_nohup(binary, six, tmp_path, nohup):
     arguments = "run", six, "--duration", 600, "--realtime", "--out", tmp_path / "run"
-    usual = signal.signal(signal.SIGHUP, signal.SIG_IGN if nohup else signal.SIG_DFL)
-    with Running(binary, arguments, tmp_path / "run", tmp_path / "log") as run:
-        signal.signal(signal.SIGHUP, usual)
+    # In the child, since pytest's workers do not always run a test in their main thread.
+    inherit = functools.partial(signal.signal, signal.SIGHUP, signal.SIG_IGN if nohup else signal.SIG_DFL)
+    with Running(binary, arguments, tmp_path / "run", tmp_path / "log", preexec_fn=inherit) as run:
         run.wait_for_view(6)
         os.killpg(run.process.pid, signal.SIGHUP)
         if nohup:
