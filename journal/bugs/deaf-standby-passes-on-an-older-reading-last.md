@@ -6,8 +6,8 @@
 
 **Cause.** It takes a delivery that it never heard for newer than its own frame only a deadline later.
 
-**Fix.** None. To give the frame up at any such delivery would lose the last reading of a burst, of which the standby keeps only four frames (takeover-loses-a-reading-heard-long-before-the-crash).
+**Fix.** A delivery that it never heard makes all its frames so far doubted, and it passes on none of those. That would have lost the last reading of a burst while the standby kept only four frames. It now keeps 32: see [gateway-claims](../gateway-claims.md).
 
-**Cost.** None.
+**Cost.** Memory. If its list has overflowed since the last delivery, one delivery that matches nothing raises no doubt.
 
-**Test.** `test_a_deaf_standby_passes_on_no_old_reading` is expected to fail, by `reading-repeated`.
+**Test.** `test_a_deaf_standby_passes_on_no_old_reading`.

@@ -8,6 +8,8 @@
 
 **Fix.** It is recorded as `switch_off`.
 
-**Cost.** 0.6.0 cannot read such a history, and its own still have the `leave`.
+A history of 0.6.0 still has the `leave`. That is read as a `switch_off` if the life ends within 1.5 s and has no `left`.
+
+**Cost.** 0.6.0 cannot read a new history. In one of its own, a true leaver that was killed so soon is not held to a leaver's duties.
 
 **Test.** `test_nodes_that_are_stopped_in_turn_lose_few_readings_and_break_nothing`.

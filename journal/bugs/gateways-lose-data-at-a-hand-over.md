@@ -30,15 +30,13 @@ The checker demands inherited commands only at a crash with no other fault near 
 
 **Fix.** Both cut at the time when the view was on the bus, by each frame's time of arrival. None of the 96 fails.
 
-**Left.** Of several frames of one stream that come within a stall only the newest is passed on, as in any stall. To pass all on at `min_gap_ms` would leave a device that sends in every gap behind for good.
-The second gateway's last reading can still be delivered after the first one's next. A gateway that misses the view's frames, and learns of it later, still cuts elsewhere.
-All three would go if the second gateway simply stayed active. That needs the core to tell a joiner who else has joined, and it changes the manual's rule for who is active, so I did not build it.
+**Second fix.** That left a stall's older frames lost, and a return could still reorder. A gateway now keeps a backlog, and one that returns stays the standby. [gateway-claims](../gateway-claims.md) has the design and its cost.
 
-**Test.** `test_a_frame_near_the_view_of_a_return_is_passed_on_once_though_a_gateway_stalls`. `test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once` is still expected to fail.
+**Test.** `test_a_frame_near_the_view_of_a_return_is_passed_on_once_though_a_gateway_stalls`. Also `test_a_first_gateway_that_stalls_at_its_return_passes_each_reading_once` and `test_every_frame_of_a_gateways_absence_crosses`.
 
 ## A gateway that loses only its segment
 
-This is open. I worked through three designs, and built none.
+I first worked through three designs, and built none.
 
 | design | why not |
 | --- | --- |
@@ -46,4 +44,16 @@ This is open. I worked through three designs, and built none.
 | The deaf gateway steps out of the view. | It cannot tell a cut link from silent devices, and Membership forbids the removal of a correct node. |
 | The standby asks, and the active gateway grants, both in the agreed order. | This is safe, since the grant follows the grantor's last reading. But it adds two streams to each segment, and so changes the plan, proofs and stream numbers of every such vehicle. |
 
-**Test.** `test_the_standby_serves_a_segment_that_the_active_gateway_has_lost` is still expected to fail.
+**Fix.** The first of those, made safe: the standby counts only time in which the channel had room, and its reading moves the commands too.
+
+**Partly fixed.** It needs a device that sends, and a cut that lasts until the claim.
+
+**Test.** `test_the_standby_serves_a_segment_that_the_active_gateway_has_lost` and `test_nothing_is_lost_when_the_gateways_lose_the_segment_in_turn`. `test_a_standby_relieves_the_gateway_of_devices_that_send_nothing` is expected to fail.
+
+## A standby that has just joined, or missed frames
+
+**Cause.** Any command's frame that it could not match made it doubt every command of the next deadline. After a silence it doubted all until it heard a command.
+
+**Fix.** Such a frame counts only against a command with its bytes, in the very next delivery. Any frame ends a silence, and a command that it hears clears its doubts of the later ones.
+
+**Test.** `test_a_standby_that_has_just_joined_inherits` and `test_a_standby_that_missed_a_command_inherits_the_later_ones`.

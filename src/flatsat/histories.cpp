@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 // Linux writes a file out within this time, even if nobody syncs it.
 constexpr Nanos kMostLostInACut = 35s;
+// A second of winding down, and time to exit.
+constexpr Nanos kLongestOldStop = 1500ms;
 
 struct Time {
   Nanos value{};
@@ -53,6 +55,18 @@ Nanos start_of(const NodeFolder& own, std::uint32_t life) {
   std::ifstream lines(own.history_file(life));
   const std::optional<Time> time = std::getline(lines, line).eof() ? std::nullopt : time_in(line, R"("t")");
   return time ? time->value - 2us : kNever;
+}
+
+// 0.6.0 knew no boots, and recorded a signal to stop as a leave. Such a life ends soon after, without `left`.
+bool is_old_stop(const NodeFolder& own, std::uint32_t life, const std::string& leave) {
+  const LifeTimes times = own.times(life);
+  const std::optional<Time> at = time_in(leave, R"("t")");
+  if (times.boot != BootId{} || !at || times.alive > at->value + kLongestOldStop) return false;
+  bool left = false;
+  for_each_whole_line(own.history_file(life), [&](const std::string& line) {
+    left |= line.find(R"("kind":"left")") != std::string::npos;
+  });
+  return times.started != Nanos{0} && !left;
 }
 
 class Merger {
@@ -138,6 +152,10 @@ class Merger {
     std::uint64_t bytes = 0;
     for_each_whole_line(own.history_file(life), [&](std::string& line) {
       bytes += line.size() + 1;
+      constexpr std::string_view kLeave = R"("kind":"leave")";
+      if (const std::size_t kind = line.find(kLeave);
+          kind != std::string::npos && is_old_stop(own, life, line))
+        line.replace(kind, kLeave.size(), R"("kind":"switch_off")");
       last = std::max(last, add(line));
     });
     const bool cut_short = bytes < times.history_bytes || !exists(own.history_file(life));

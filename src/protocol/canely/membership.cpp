@@ -87,6 +87,7 @@ void Membership::begin_round(Nanos now) {
       contains(state_.joiners, self_) && now - state_.group_heard > config_.timeouts.detection();
   const bool voting = view() != 0 || founding;
   state_.round = Round{.vector = voting ? view() | state_.joiners : config_.nodes, .voting = voting};
+  if (view() == 0) state_.founder = founding;
   state_.cycle_ends = kNever;
   send_vector();
 }

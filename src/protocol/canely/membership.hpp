@@ -21,6 +21,8 @@ class Membership {
   [[nodiscard]] Nanos next_timer() const;
   // Empty while this node is not a member.
   [[nodiscard]] NodeSet view() const { return state_.view; }
+  // A joiner does not learn who has joined with it, so all the others count as having been there before.
+  [[nodiscard]] NodeSet elders() const { return state_.founder ? 0 : state_.view & ~only(self_); }
   // The nodes that the round under way may admit.
   [[nodiscard]] NodeSet entrants() const { return state_.round ? state_.round->vector & ~state_.view : 0; }
 
@@ -43,6 +45,7 @@ class Membership {
     Nanos cycle_ends = kNever;
     Nanos check_at = kNever;  // no member's silence can be too long before this
     std::optional<Round> round;
+    bool founder = false;
   };
 
   void on_life_sign(Nanos at, NodeId node);

@@ -24,11 +24,11 @@ def fly(simulate, history_of, tmp_path):
 
 @pytest.fixture
 def checks_failed_by(kestrel, tmp_path):
-    def check(history):
+    def check(history, status=1):
         history.sort(key=lambda line: line["t"])
         (tmp_path / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in history))
         files = "--vehicle", tmp_path / "vehicle.toml", "--history", tmp_path / "history.jsonl"
-        promises = json.loads(kestrel("check", *files, "--json", status=1).stdout)["promises"]
+        promises = json.loads(kestrel("check", *files, "--json", status=status).stdout)["promises"]
         return {breach["check"] for promise in promises.values() for breach in promise["first"]}
 
     return check

@@ -451,3 +451,15 @@ def test_a_gateway_leaves_after_its_programs_submit_was_rejected(kestrel, enviro
     assert [line["t"] < 200_000 for line in history_of(tmp_path / "run") if line.get("kind") == "left"] == [
         True
     ]
+
+
+def test_a_killed_gateways_controller_may_send_one_command_that_was_due(fly, checks_failed_by):
+    history = fly(
+        TORQUE + "period_ms = 900, offset_ms = 95", fault("crash", "gw-a", 100), duration_s=0.14, nodes=SLOW
+    )
+    (written,) = frames(history, "201")
+    (crash,) = [line for line in history if line.get("kind") == "crash"]
+    crash["t"] = delivered(history, "torque", "gw-a")[0]["t"] + 1
+    assert checks_failed_by(history, status=0) == set()
+    history.append(written | {"t": written["t"] + 1100})
+    assert checks_failed_by(history) == {"command-repeated"}

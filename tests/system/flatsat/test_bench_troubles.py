@@ -71,6 +71,14 @@ def test_nodes_that_are_stopped_in_turn_lose_few_readings_and_break_nothing(benc
     assert any("via" in line for line in lines)
     assert all(1 <= later - earlier <= 11 for earlier, later in zip(counts, counts[1:]))
 
+    # 0.6.0 recorded each stop as a leave, and had shorter files of times.
+    for file in out.glob("run/nodes/*/life-1.jsonl"):
+        file.write_text(file.read_text().replace('"switch_off"', '"leave"     '))
+    assert "leave-excluded" in kestrel("check", out / "run", status=1).stdout
+    for file in out.glob("run/nodes/*/life-1.times"):
+        file.write_bytes(file.read_bytes()[:24])
+    assert "Membership         held" in kestrel("check", out / "run").stdout
+
 
 def test_missing_histories_are_named_and_blame_nobody(bench, kestrel, history_of):
     script = """start $all; wheel; sleep 1; mkdir written; cp run/nodes/fc-b/life-1.* written
