@@ -20,8 +20,13 @@ A computer renews a waiting vouch after 16 frames.
 
 Pauses of two to four times the wait cured one or two runs fewer. A further pause for computers after any crowd cured no more.
 
+The table is of a form that counted any burst as two messages. A tester (a model) found that this made a burst of 30 late: stock-backoff-makes-a-calm-vehicle-late. Data in or behind a burst now never pauses. That vehicle, which had 2% to spare, now takes 19.9 ms of its 20 in place of 19.5, and one message is still flagged `late`.
+
+**What it gains in campaigns** is within chance. Of 6,000 runs, 47 failed against 48, on a build that also had changes to the core and the refill.
+A third of the 70 are nodes that miss a frame at the start of a long babble, and learn so only after it. No frame can tell them sooner, so a cure needs a member that catches up without being excluded.
+
 **Cost.** On a vehicle of over about ten nodes, slow classes take longer even on an idle bus: by up to 20 ms at the last of 60 nodes. `analyze` counts the pauses.
 
 **Partly fixed.** A long message with a short deadline still waits with the slow ones while the adapters empty. Other vehicles release more at once than the bus or one adapter can carry.
 
-**Tests.** `test_no_seed_or_instant_brings_the_bug_back` has `stock-slow-data-fills-every-adapter`, which failed 19 of its 40 tries. In `test_no_seed_or_instant_shows_the_bug`, `stock-start-of-a-large-vehicle` still fails.
+**Tests.** `test_a_burst_that_needs_its_whole_deadline_never_pauses`. `test_no_seed_or_instant_brings_the_bug_back` has `stock-slow-data-fills-every-adapter`, which failed 19 of its 40 tries. In `test_no_seed_or_instant_shows_the_bug`, `stock-start-of-a-large-vehicle` still fails.

@@ -15,4 +15,8 @@ And at first firmness followed presence. A restarted computer then became presen
 **Why it was undone.** It cured four shrunk inputs. But a tester (a model) found crosswise-buses-flap-for-ever-after-a-computer-reboots: with one of three computers on each cable alone, one reboot made the gates change cables for ever.
 That is worse than the old bug. The loop was not traced. Presence depends on the beats that a computer hears, and so on the choice itself. A cure needs a signal that does not, such as the software knowing that its plan is wrong.
 
+**The loop, traced later.** It needs no firmness. A restarted computer that has only cable a takes no beats, and so becomes present. That moves the gates to a. It then hears beats, becomes absent, and they move back.
+If `Computer::note_beat` ignores beats once a stall has passed without one, a promise breaks at 11 of 80 reboot instants in place of 43. Nearly 1,500 campaign runs with cable faults failed alike with and without it.
+That line is not in the product. With it, the computer that is cut off reports `excluded` only after 550 ms in one seed, which breaks no promise but fails the last of the tests below.
+
 **Tests.** `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one` and `test_no_seed_or_instant_shows_the_bug` are expected to fail. `test_the_choice_stands_if_a_computer_starts_on_a_crosswise_cable` fails with the cure that was undone.

@@ -37,3 +37,11 @@ def test_one_burst_of_50_frames_costs_no_slow_adapter_its_membership(simulate, t
         assert simulate(vehicle, scenario, judged=False)["omissions"] >= 45
         with known_breach():
             assert EXCLUDED not in failures_in(tmp_path / "run")
+
+
+def test_a_burst_that_needs_its_whole_deadline_never_pauses(simulate, tmp_path):
+    sensors = [f"n{number}" for number in range(50)]
+    streams = stream("loop", "n0", 20), stream("dump", "n49", 500, "slow", burst=440, offset_ms=20)
+    head = "hardware = {adapter = 'stock', reaction_us = 250}"
+    summary = simulate(write_vehicle(tmp_path, "abc", sensors, *streams, head=head), "--duration", 0.3)
+    assert 180_000 < summary["max_latency_us"]["slow"] < 200_000

@@ -25,14 +25,15 @@ class Backoff : Planned {
   [[nodiscard]] Nanos pause_after(Nanos wait) const {
     return kWaitsInAPause * std::max(wait - plan_.timing.beat / 4, Nanos{0});
   }
-  // The most urgent class has no time to spare. Nor has one that would half fill its adapter.
+  // The most urgent class has no time to spare. Nor has one that would half fill its adapter, as a burst may.
   [[nodiscard]] Nanos longest_pause(const StreamPlan& stream) const {
     Nanos shortest = stream.deadline;
     int frames = 0;
     for (const StreamPlan& other : plan_.streams) {
       shortest = std::min(shortest, other.deadline);
-      if (other.sender == stream.sender && other.deadline <= stream.deadline)
-        frames += other.bursts ? 2 * other.parts : other.parts;
+      if (other.sender != stream.sender || other.deadline > stream.deadline) continue;
+      if (other.bursts) return {};
+      frames += other.parts;
     }
     const Nanos needed = shortest + 2 * frames * (plan_.timing.reaction + plan_.timing.frame);
     return std::max(stream.deadline - needed, Nanos{0}) / kPausesInSpareTime;
