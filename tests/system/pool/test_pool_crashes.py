@@ -41,13 +41,19 @@ def test_a_fleet_counts_a_crash_that_a_wrapper_passes_on_late(make_pool, monkeyp
     assert "status 3" in str(summary_of(fleet.out)["program_failures"])
 
 
-def fleet_to_resume(make_pool, monkeypatch):
+def fleet_to_resume(make_pool, monkeypatch, **lines):
     from_now = pooled_fleets.GAUGE.replace("self.ticks * kestrel.MS", "self.node.now_ns + kestrel.MS")
     monkeypatch.setattr(pooled_fleets, "GAUGE", from_now)
     pool = make_pool()
     machine = pool.servers[0].start()
     fleet = Fleet(
-        pool, "--vehicles", 1, "--keep", 40, start="print('The gauge is warming up now.', flush=True)"
+        pool,
+        "--vehicles",
+        1,
+        "--keep",
+        40,
+        start="print('The gauge is warming up now.', flush=True)",
+        **lines,
     )
     fleet.slow.unlink()
     fleet.command.wait(0)
@@ -171,15 +177,14 @@ def test_a_machine_joins_again_while_its_killed_worker_still_holds_the_folder(ma
 
 
 def test_a_resume_keeps_the_earlier_run_if_a_worker_has_lost_some_of_its_log(make_pool, monkeypatch):
-    fleet, machine = fleet_to_resume(make_pool, monkeypatch)
+    # The program does it, so that no scrub can come between two disks. Only the resumed run has notes.
+    run = "pathlib.Path(os.environ['KESTREL_DIR'])"
+    wipe = f"[one.write_bytes(bytes(one.stat().st_size)) for one in {run}.glob('disks/*/*.klog')]"
+    fleet, _ = fleet_to_resume(
+        make_pool, monkeypatch, tick=f"if self.ticks == 100 and ({run} / 'notes').exists(): {wipe}"
+    )
     log = fleet.pool.kestrel("log", fleet.out / "vehicle-001").stdout
-    resume, flight = start_resume(fleet, machine)
-    machine.pause()
-    segments = [file for file in flight.glob("disks/*/0*") if file.suffix != ".lineage"]
-    for segment in segments:
-        segment.write_bytes(bytes(segment.stat().st_size))
-    machine.resume()
-    fleet.slow.unlink()
+    resume = fleet.pool.submit(*fleet.arguments, "--resume", name="resume")
     resume.wait(1)
     assert "disks has not come back" in resume.output()
     assert log and fleet.pool.kestrel("log", fleet.out / "earlier/001/vehicle-001").stdout == log
