@@ -51,7 +51,16 @@ Two faults were outright: complaints and heads could answer each other in a loop
 
 ## What is left
 
-The goal of no loss is not met.
+The goal of no loss is not met. No choice was made on these plans. "Now" includes the same day's changes to the rest of the core.
+
+| plans | how many | lose data inside the limits before | now |
+| --- | --- | --- | --- |
+| Like `paced.py`'s, from seed 200000 | 3,959 | 114, and 8,321 messages | 92, and 6,779 |
+| The 95 that now lose, inside the limits or not, with twice the time and 100 ms more (K5) | 95 | | 0 |
+| `swaps.py`, from seed 2300000 | 869 | | 0. Past the limits 12 do, all of them `tight`. |
+
+In 42 of the 92, one computer after another keeps restarting, and that kind has not improved. Seven of the 3,959 leave a hole, against three before, which was not traced.
+The generator gives no plan if a turn would take over 1,500,000 bit times. That hides losses beside buses that keep dying, as with seed 5608.
 
 With 15% less time, 2.4 times as many plans lose. So one plan in 1,000 would need a refill that is over half as quick again, which steering cannot give.
 Not tried: keeping the parts after a gap, checksums within a page, and loading mailboxes ahead by a timer.

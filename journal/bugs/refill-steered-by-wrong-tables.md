@@ -25,7 +25,7 @@ A report stops no pages, so it can be sent to a holder that may be away. The tab
 
 **Test.** `test_swaps_at_the_promised_pace_need_no_agreement_on_who_lacks_what`, each of whose cases lost data before; `swaps-short-log`; and `Reports.*`.
 
-**It is not closed.** 20 of 1,003 fresh plans still lose 1,283 messages. That is with the same day's changes to the gates and the core.
+**It is not closed,** and [a later entry](../refill-last-losses.md) goes on from here. 20 of 1,003 fresh plans still lose 1,283 messages. That is with the same day's changes to the gates and the core.
 Both counts use `paced.py`'s plans, with each swap within 1% of the instant at which the checker stops counting a disk as lost. The seeds differ: from 30000 before, and from 50000 after.
 `test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault` stays an expected failure. Those 20 were not traced, but earlier builds' were:
 
