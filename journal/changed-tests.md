@@ -597,7 +597,13 @@ The developer of the gateways (a model) made these changes. They have had no sec
 | test | change |
 | --- | --- |
 | `VetoSweep.AMisreadingIsStillDeliveredByAReaderThatMissesTheVeto` | It is cured, and is now `VetoSweep.NoMisreadingIsDeliveredByAReaderThatMissesTheVeto`. It shares its loop with `…IfItsSenderStopsAtOnce`, which now leaves out misreadings that draw no veto. |
-| `test_a_guarded_babbler_that_repeats…`, `test_a_leaver_does_not_keep_a_failed_sensor…` | They are cured, and have lost their marks. |
+| `test_a_leaver_does_not_keep_a_failed_sensor…` | It is cured, and has lost its mark. |
+| `test_brief_cuts_of_two_computers…` | It passed, and is a known failure: one message takes 1.951 ms and is flagged. It still runs every seed, and allows no missed deadline. Gentler. |
+| `test_buses_that_die_every_two_ms…` | It passed by chance, and is a known failure: the group restarts once. Gentler. |
+| `case.starved-clock`, seed 5 of `test_the_choice_stands…` | They passed, and are listed, with one refusal and one late removal. Gentler. |
+| `questions-starve-the-refill`, `swaps-new-disk-keeps-losing-its-links` | The first is further over its ceiling, with 483 breaches for 465. The second is newly over its own. Gentler. |
+| `test_a_computer_that_always_dies_as_it_records…` | It asked for the same era after 1 s and after 3 s. A group can form by chance in between, which saves a skip. It now asks for no higher one, and for at most two skips. |
+| Seed 564 of `test_every_rejoin_is_in_time_while…` | It passes, and has lost its mark. No cure was traced. |
 | `harsh.stalled-leaders-9`, `OnlyOneOfTwoBusyGroups…` | They pass, and have lost their marks. No cure was traced, so their known issues stay. |
 | `stander-dies-while-it-is-probed` | It now ends in a carry, so it must reach `mismatch` in place of `restart`. |
 

@@ -24,8 +24,8 @@ A carry made the same mistake. A majority's vouches spoke for a frame even again
 To try: let it send that frame again before its veto, or name in the veto the frame that it is unsure of.
 
 **Cost.** As first built, 15 more of 7,000 campaign runs failed, by their deadlines. These savings left none of them: releases fill the vetoes' time, every computer answers a request for a second round, a timer that ends in the middle of a frame waits for that frame,
-a muster is no silence, and vouches that were sent after a silence count as its second round. The releases also cured the `late` flags behind a babbler's objections.
-With software that takes over 47 bit times to react, a second round is still common, and can make an urgent message late: 3.2 ms for 2.3 in `swaps-new-disk-keeps-losing-its-links`.
+a muster is no silence, and vouches that were sent after a silence count as its second round.
+With software that takes over 47 bit times to react, a second round is still common, and can make an urgent message late: 2.4 to 3.2 ms, for 2.3, in `swaps-new-disk-keeps-losing-its-links`.
 Those campaigns have 2,817 restarts, for 2,816. A carry waits 0.3 ms longer for a dead sender. The model `all` counts the second round, which adds 0.9 ms to its bounds. An objection or a release now wakes every node.
 
 **Rejected.** A second round after every objection would also cover a cut of both cables whose far side stays busy. It adds 0.4 ms to each return from a cut, and our first form showed what that costs.

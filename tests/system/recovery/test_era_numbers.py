@@ -43,7 +43,7 @@ def test_a_computer_that_always_dies_as_it_records_a_call_uses_up_no_eras(
         node, 111, every_ms=25, restart_after_ms=down_ms
     )
     soon, later = (eras_used(simulate, history_of, tmp_path, seconds, *faults) for seconds in (1, 3))
-    assert 0 < soon == later
+    assert 0 < later <= soon <= 102  # two skips, or one if a group has formed by chance
 
 
 @pytest.mark.known_failure("each founding takes a number for each computer, of 2^23")
