@@ -29,4 +29,4 @@ A third of the 70 are nodes that miss a frame at the start of a long babble, and
 
 **Partly fixed.** A long message with a short deadline still waits with the slow ones while the adapters empty. Other vehicles release more at once than the bus or one adapter can carry.
 
-**Tests.** `test_a_burst_that_needs_its_whole_deadline_never_pauses`. `test_no_seed_or_instant_brings_the_bug_back` has `stock-slow-data-fills-every-adapter`, which failed 19 of its 40 tries. In `test_no_seed_or_instant_shows_the_bug`, `stock-start-of-a-large-vehicle` still fails.
+**Tests.** `test_a_burst_that_needs_its_whole_deadline_never_pauses`. `test_no_seed_or_instant_brings_the_bug_back` has `stock-slow-data-fills-every-adapter`, which failed 19 of its 40 tries. In `test_no_seed_or_instant_shows_the_bug`, `stock-start-of-a-large-vehicle` and `stock-burst-behind-paused-data` still fail.

@@ -32,6 +32,7 @@ BUGS = {
     "spares-stand-after-a-short-outage": (PUT_OUT, []),
     "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
+    "stock-burst-behind-paused-data": (HELD_UP, []),
     "stock-cut-under-a-babbler": (PUT_OUT, []),
     "stock-fork-outlasts-its-excuse": (RESTART, [*PUT_OUT, REMOVAL]),
     "stock-refill-beside-a-failing-disk": (HELD_UP, []),
