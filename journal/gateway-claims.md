@@ -21,6 +21,7 @@ Every earlier fix had added a rule for one such case.
 - The first claim looked only at unconfirmed frames. A reading that was confirmed and waited for a veto was overtaken by an older one, in 3 of 500 campaign runs.
 - A reading from the active gateway was taken to show that it had written the commands before it. But one that has missed a frame of the main buses still submits, and delivers nothing. That lost commands in 2 of 300 runs with one fault at a time.
 - A claim inherited every unheard command. When a cut cable healed just then, a device on the other side got one twice, in 1 of 3,000 runs.
+- A claim came just `removal_ms` after a frame, and so together with a later frame of a periodic device. If the other's link was back by then, that went first: 1 of 600 runs. It now comes soon after a frame.
 - The checker took the first line of each position for the agreed order. A joiner's lines can come before the others' lines of earlier positions.
 
 ## What no design can do

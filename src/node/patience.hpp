@@ -27,6 +27,7 @@ class Patience {
     round_began_ = now;
     ++rounds_;
   }
+  [[nodiscard]] Nanos round_began() const { return round_began_; }
   [[nodiscard]] int rounds() const { return rounds_; }
 
  private:

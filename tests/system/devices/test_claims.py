@@ -34,6 +34,16 @@ def test_a_link_that_returns_around_the_claim_repeats_and_reorders_nothing(fly):
     assert claimed == {False, True}
 
 
+@pytest.mark.parametrize("period_ms", [10, 30])
+def test_a_claim_does_not_race_the_devices_next_frame(fly, period_ms):
+    stream = SPEED + f"period_ms = {period_ms}, offset_ms = {148 % period_ms}"
+    for seed in range(1, 17):
+        faults = fault("crash", "gw-a", 0, restart_after_ms=20), cut("gw-b", 145, for_ms=18)
+        history = fly(stream, *faults, duration_s=0.22, seed=seed)
+        assert any(line["heard_by"] == ["gw-a"] for line in frames(history, "181"))
+        assert places(history) == sorted(set(places(history)))
+
+
 def test_a_gateway_that_hears_and_cannot_write_is_relieved(fly):
     for at in range(100, 110, 2):
         streams = BOTH.replace("period_ms = 10, offset_ms = 8.4", "period_ms = 3")
