@@ -21,7 +21,9 @@ Every earlier fix had added a rule for one such case.
 - The first claim looked only at unconfirmed frames. A reading that was confirmed and waited for a veto was overtaken by an older one, in 3 of 500 campaign runs.
 - A reading from the active gateway was taken to show that it had written the commands before it. But one that has missed a frame of the main buses still submits, and delivers nothing. That lost commands in 2 of 300 runs with one fault at a time.
 - A claim inherited every unheard command. When a cut cable healed just then, a device on the other side got one twice, in 1 of 3,000 runs.
-- A claim came just `removal_ms` after a frame, and so together with a later frame of a periodic device. If the other's link was back by then, that went first: 1 of 600 runs. It now comes soon after a frame.
+- A claim came just `removal_ms` after a frame, and so together with a later frame of a periodic device. If the other's link was back by then, that went first: 1 of 600 runs. It now comes soon after a frame. Only that run, `--wild` seed 1418, showed it.
+- A tester (a model) then found five more. An idle channel was taken to show an empty outbox, but a slow node leaves gaps between its own frames, so readings were doubled with no fault. A standby now also waits for the deadline if a gateway has other messages, and so does the checker.
+  A mute gateway forgot its evidence when a command expired. The CANELy stacks did not tell a joiner who was there before it. `history` marked the views of 0.6.0 as this release's.
 - The checker took the first line of each position for the agreed order. A joiner's lines can come before the others' lines of earlier positions.
 
 ## What no design can do
@@ -37,6 +39,11 @@ If the standby missed no delivered reading, it sees just what it sees at a plain
 The active gateway knows that its writes fail, but has no stream to say so. A hidden stream for each gateway would do. It changes the plan and the proofs of every such vehicle, gives programs messages that they do not know, and needs a place among the streams of stored and resumed runs. I did not build it.
 
 **A cut that ends before the claim.** The active gateway passes on a newer frame first, and an older one may not follow. It could wait after each silence, but that would delay every reading of a device that sends on change.
+
+## Sweeps
+
+With one fault at a time, `experiments/gateway_sweep.py` found nothing doubled or reordered in 300 runs. Two lost one reading with the same bytes as the last delivered one, which a standby cannot tell from that one.
+Of 600 runs with several faults at once, one doubled a command from a stalled controller. About half lost something, as when no gateway could serve, and those losses were not traced one by one. 3,000 campaign seeds on `pair.toml` broke no gateway's check. All of these ran before the fixes of the tester's finds.
 
 ## Cost
 

@@ -115,14 +115,14 @@ class CommandQueue {
       free_at_ = now + abort_time_;
     }
     if (waiting_.all().empty()) {
-      chances_ = 0;
+      loaded_at_ = kNever;
       return kNever;
     }
     if (now < free_at_) return free_at_;
     if (!loaded_ && !may_load) return now + abort_time_;
     if (!std::exchange(loaded_, true)) {
       controllers_.load_segment(segment_, first().frame);
-      if (chances_ == 0) loaded_at_ = now;
+      if (chances_ == 0 || loaded_at_ == kNever) loaded_at_ = now;
     }
     return first().expires;
   }

@@ -115,7 +115,7 @@ void LineFormat::append_content(std::string& out, Position position, const Histo
   if (entry.is_view()) {
     out += R"(,"members":)";
     append_nodes(out, entry.members(), nodes_);
-    if (!segments_.empty()) out += R"(,"gateways_stay":true)";
+    if (!segments_.empty() && gateways_stay) out += R"(,"gateways_stay":true)";
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
     append_payload(out, entry);
@@ -211,6 +211,7 @@ void HistoryPrinter::on_event(const Event& event) {
 
 // An info that is amended as the next part starts is a Part too, with no length and no end.
 void HistoryPrinter::on_part(const Part& part) {
+  if (part.is_before("0.7.0")) old_until_ = std::max(old_until_, part.to);
   if (Part& known = parts_[micros(part.to)]; !known.finished) known = part;
 }
 
@@ -245,6 +246,7 @@ void HistoryPrinter::on_delivery(const Delivery& delivery) {
   contents_.resize(std::max(contents_.size(), count));
   for (std::size_t index = 0; index < count; ++index) {
     contents_[index].clear();
+    format_.gateways_stay = delivery.at > old_until_;
     format_.append_content(contents_[index], delivery.first + index, delivery.entries[index]);
     contents_[index] += closing(delivery.entries[index]);
   }

@@ -33,6 +33,7 @@ class LineFormat {
 
   // A long message that is not among these has its `digest` in place of its `data`.
   Bodies bodies;
+  bool gateways_stay = true;  // false for the views of 0.6.0
 
  private:
   friend class HistoryPrinter;
@@ -85,6 +86,7 @@ class HistoryPrinter final : public Observer {
   LineFormat format_;
   std::FILE* out_;
   bool stock_;
+  Nanos old_until_ = kLongAgo;          // the end of what 0.6.0 recorded
   std::map<std::int64_t, Part> parts_;  // those yet to end, by the microsecond in which they do
   std::string text_;
   std::string origin_;

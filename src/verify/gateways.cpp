@@ -25,7 +25,11 @@ Gateways::Gateways(CheckContext& context) : context_(context), cables_(context.v
 }
 
 void Gateways::reset(Post& post) const {
-  post = {post.segment, post.station, post.node, std::vector<Lane>(segment_of(post).mappings.size())};
+  std::vector<Lane> lanes = std::move(post.lanes);
+  lanes.resize(segment_of(post).mappings.size());
+  // The other gateway must not pass these on again.
+  for (Lane& lane : lanes) lane = {.lately = std::move(lane.lately), .crossed = std::move(lane.crossed)};
+  post = {post.segment, post.station, post.node, std::move(lanes)};
 }
 
 Nanos Gateways::slack(Nanos wait) const {
@@ -50,15 +54,17 @@ void Gateways::follow_wait(Post& post, Nanos now) const {
       now < post.commands.back().off_at + slack(removal)) {
     post.yields_since = now;
   }
-  const auto until = [&](Nanos& since, int removals) {
+  const auto until = [&](Nanos& since, Nanos wait) {
     const Nanos limit =
-        since + removals * removal +
+        since + wait +
         (context_->situation.timely(since, now) ? Nanos{0} : vehicle.hardware.deadline_recovery());
     if (now >= limit) since = kNever;
     return std::min(now, limit);
   };
-  if (post.claimed_at != kNever) post.held_until = std::max(post.held_until, until(post.claimed_at, 2));
-  if (post.yields_since != kNever) post.yielded_until = until(post.yields_since, 4);
+  if (post.claimed_at != kNever)
+    post.held_until = std::max(post.held_until, until(post.claimed_at, 2 * removal));
+  if (post.yields_since != kNever)
+    post.yielded_until = until(post.yields_since, 4 * removal + vehicle.classes.back().deadline);
 }
 
 void Gateways::pass_time(Nanos now) {
@@ -91,6 +97,8 @@ void Gateways::take(const record::Event& event) {
       lane = {.fresh = lane.fresh,
               .previous = each.command ? std::nullopt : lane.previous,
               .submitted = lane.submitted,
+              .lately = lane.lately,
+              .crossed = lane.crossed,
               .submitted_at = lane.submitted_at};
     }
     for (Command& command : post.commands) command.off_at = std::min(command.off_at, event.at);

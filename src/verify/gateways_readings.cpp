@@ -211,7 +211,9 @@ void Gateways::check_claims(Post& post, Nanos now) {
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const Nanos due = std::max({lane.owed_since, std::max(lane.delivered_at, lane.submitted_at) + gap,
                                 cables_[post.segment].served_at, post.stalled_until, post.held_until});
-    if (now <= due + kRemovalTimesToClaim * context_->vehicle.bound.removal + slack(gap)) continue;
+    if (now <= due + context_->vehicle.deadline(stream) +
+                   kRemovalTimesToClaim * context_->vehicle.bound.removal + slack(gap))
+      continue;
     if (!situation.timely(due, now) ||
         !contains(situation.timeline().throughout(due, now).members(), post.node) || is_of_0_6(now))
       continue;

@@ -2,7 +2,19 @@
 
 import pytest
 from known import known_breach
-from pair import NODES, SPEED, TORQUE, assert_all_crossed, data, delivered, fault, frames, set_points
+from pair import (
+    NODES,
+    PAIR,
+    SPEED,
+    TORQUE,
+    assert_all_crossed,
+    data,
+    delivered,
+    fault,
+    frames,
+    scenario,
+    set_points,
+)
 
 BOTH = f"{SPEED}period_ms = 10, offset_ms = 8.4}}, {{{TORQUE}period_ms = 5"
 TWO_DEVICES = NODES.replace("node = [", 'node = [{name = "valve", segment = "wheels"},')
@@ -34,14 +46,29 @@ def test_a_link_that_returns_around_the_claim_repeats_and_reorders_nothing(fly):
     assert claimed == {False, True}
 
 
-@pytest.mark.parametrize("period_ms", [10, 30])
-def test_a_claim_does_not_race_the_devices_next_frame(fly, period_ms):
-    stream = SPEED + f"period_ms = {period_ms}, offset_ms = {148 % period_ms}"
-    for seed in range(1, 17):
-        faults = fault("crash", "gw-a", 0, restart_after_ms=20), cut("gw-b", 145, for_ms=18)
-        history = fly(stream, *faults, duration_s=0.22, seed=seed)
-        assert any(line["heard_by"] == ["gw-a"] for line in frames(history, "181"))
-        assert places(history) == sorted(set(places(history)))
+def test_a_reading_that_waits_behind_the_gateways_own_messages_is_not_claimed(fly):
+    nodes = 'hardware = {adapter = "stock", reaction_us = 1000}' + NODES.replace(
+        "control = 10", "own = 800, control = 2000"
+    )
+    dump = 'name = "dump", sender = "gw-a", class = "own", bytes = 256, burst = 8, '
+    dump += "period_ms = 2000, offset_ms = 500"
+    history = fly(f"{SPEED}period_ms = 100, offset_ms = 10}}, {{{dump}", duration_s=1.5, nodes=nodes)
+    assert delivered(history, "speed")[5]["t"] > 700_000
+    assert_all_crossed(history)
+
+
+def test_a_mute_gateway_is_relieved_though_commands_and_readings_are_rare(fly):
+    for offset in 10, 40, 70:
+        streams = f"{SPEED}period_ms = 150, offset_ms = {offset}}}, {{{TORQUE}period_ms = 500"
+        history = fly(streams, fault("bus_off", "gw-a", 100, segment="wheels"), duration_s=10)
+        assert set_points(history)[-1:] == [19] and places(history) == sorted(set(places(history)))
+
+
+def test_a_gateway_that_returns_becomes_the_standby_under_totcan(simulate, history_of, tmp_path):
+    simulate(
+        PAIR, scenario(tmp_path, fault("crash", "gw-a", 303, restart_after_ms=300)), "--protocol", "totcan"
+    )
+    assert "via" in delivered(history_of(tmp_path / "run"), "wheel.speed")[-1]
 
 
 def test_a_gateway_that_hears_and_cannot_write_is_relieved(fly):
