@@ -617,3 +617,13 @@ The developer of the gateways (a model) made these changes. They have had no sec
 | `paced.py`, and so `test_paced_swaps.py` | A swap that would meet a computer that is off, and do nothing, now waits until that one runs. Seed 20753 had come to miss in that way. Six seeds are new. |
 | `test_swaps_at_the_promised_pace_lose_nothing…[some computer restarts every few ms]` | **Gentler: this is a raised ceiling on lost messages.** Seed 20753 loses 157, where the ceiling is 130. `OVER_CEILING` allows 170. |
 | The bench of the log's unit tests | Its mailboxes send by priority, as a controller's do, and no longer by their numbers. |
+
+### The lead developer's reading
+
+The lead developer, a model, made neither of the first two changes.
+
+| change | ruling |
+| --- | --- |
+| `test_a_computer_that_always_dies_as_it_records…` | As strict in its aim. The eras used still may not grow with time, and now have an upper limit too. |
+| Paced seed 20753 may lose 170 messages, where it had lost 130 | Gentler. It is a known loss that has grown, and is to be brought back under its old size. |
+| Two of the checker's waits for a gateway's takeover were later lengthened by a class's deadline | Not read yet. |
