@@ -1,5 +1,6 @@
 """What happens only once on a pool is neither flown away nor hidden."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -142,7 +143,12 @@ def test_an_injection_that_comes_as_a_flight_ends_does_not_cost_that_flight(make
         fcntl.flock(lock, fcntl.LOCK_EX)
         inject = pool.start([binary, "inject", fleet.out, "--vehicle", 1, "burst", "frames=1"], "inject")
         files = Path(f"/proc/{inject.process.pid}/fd")
-        eventually(lambda: lock.name in map(os.path.realpath, files.iterdir()), "its wait", 300)
+
+        def has_opened_the_lock():
+            with contextlib.suppress(FileNotFoundError):  # it may close another file meanwhile
+                return lock.name in map(os.path.realpath, files.iterdir())
+
+        eventually(has_opened_the_lock, "its wait", 300)
         ended = os.pidfd_open(vehicle)
         fleet.slow.unlink()
         select.select([ended], [], [])
