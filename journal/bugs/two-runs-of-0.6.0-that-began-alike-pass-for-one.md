@@ -13,7 +13,7 @@ Two neighbours were mended with it. A computer whose calls a beating group leave
 **A second fix.** The newest entries say nothing of an older segment. So a disk without a mark is compared down to its oldest entry, a window of 4,096 for each round trip, and blank disks make no majority meanwhile.
 A disk whose retention limit has passed all that a majority has is refused, since no run goes on without one. `UnnamedDisks.*` show both.
 
-**Left.** A disk passes if it shares no position with the others, and has passed only a minority. This run's newest disk beside an old one gives the very same bytes, and must start. So no design can tell them apart.
+**Left.** A disk passes if it shares no position with the others, and has passed only a minority. This run's newest disk beside an old one gives the very same bytes, and must start. So no design can tell them apart. [Both now wait](another-runs-disk-passes-if-it-shares-no-entry.md).
 
 **Cost.** At the start of such a computer, a few frames for each other one, which opens its log once more and reads those entries.
 

@@ -9,6 +9,7 @@ namespace {
 
 using protocol::Position;
 using protocol::Range;
+using Result = LogComparison::Result;
 
 constexpr int kValueBits = 42;
 constexpr int kDigestBits = 32;
@@ -17,8 +18,9 @@ constexpr std::uint64_t kMostValue = (std::uint64_t{1} << kValueBits) - 1;
 constexpr unsigned kLargestScale = 12;
 constexpr Nanos kProbeEvery = std::chrono::milliseconds(40);
 
-// The value of each: where the entries end; where the answerer's end instead; their digest.
-enum ProbeKind : std::uint8_t { kProbeAsk, kProbeLower, kProbeDigest };
+// The value of each: where the entries end; where the answerer's end instead; their digest; the answerer's
+// retention limit, which has passed them.
+enum ProbeKind : std::uint8_t { kProbeAsk, kProbeLower, kProbeDigest, kProbeDropped };
 struct Probe {
   std::uint64_t value : kValueBits = 0;
   std::uint64_t scale : 4 = 0;
@@ -51,6 +53,13 @@ Range newest_below(const disk::DiskLog& log, Position end) {
   return {held.first, std::min(held.end, end)};
 }
 
+// Such a disk has nothing to lose, and nothing to give.
+bool is_bare(const disk::DiskLog& log) { return newest_below(log, kMostValue).end == 0; }
+
+bool has_passed(Position limit, const disk::DiskLog& log) {
+  return newest_below(log, kMostValue).end <= limit;
+}
+
 unsigned scale_of(Range held) {
   return held.first == 0 ? kLargestScale
                          : std::min<unsigned>(kLargestScale, std::bit_width(held.end - held.first) - 1);
@@ -79,22 +88,28 @@ std::optional<std::uint64_t> digest_of(disk::DiskLog& log, Range entries) {
   return digest;
 }
 
-bool logs_differ(const std::filesystem::path& one, const std::filesystem::path& other) {
+Result compare_logs(const std::filesystem::path& one, const std::filesystem::path& other) {
   const auto first = open_to_read(one);
   const auto second = open_to_read(other);
   const bool all = was_never_compared(one) || was_never_compared(other);
+  if (is_bare(*first)) return Result::alike;
+  if (is_bare(*second)) return Result::empty;
+  Result at_bottom = has_passed(second->retained_from(), *first) ? Result::overtaken : Result::apart;
   for (Range its = newest_below(*first, kMostValue); its.end != 0;) {
     Range others = newest_below(*second, its.end);
     if (others.end == its.end) {
       const Range window = window_at(its.end, std::min(scale_of(its), scale_of(others)));
       const auto digests = std::pair(digest_of(*first, window), digest_of(*second, window));
-      if (digests.first && digests.second && (!all || digests.first != digests.second))
-        return digests.first != digests.second;
+      if (digests.first && digests.second) {
+        if (digests.first != digests.second) return Result::different;
+        if (!all) return Result::alike;
+        at_bottom = Result::alike;
+      }
       others.end = window.first;
     }
     its = newest_below(*first, others.end);
   }
-  return false;
+  return at_bottom;
 }
 
 LogComparison::LogComparison(const protocol::core::Plan& plan, NodeId self, std::filesystem::path disk)
@@ -114,6 +129,8 @@ void LogComparison::hear(const can::Frame& probe, Nanos now) {
   const int from = said.from;
   if (static_cast<int>(said.to) != seat_ || from >= plan_.seats()) return;
   if (said.kind == kProbeAsk) {
+    const Position limit = log(now).retained_from();
+    if (said.value <= limit) return send(from, kProbeDropped, limit, 0);
     const Range held = newest_below(log(now), said.value);
     if (held.end != said.value) return send(from, kProbeLower, held.end, 0);
     const unsigned scale = std::min<unsigned>(said.scale, scale_of(held));
@@ -125,10 +142,12 @@ void LogComparison::hear(const can::Frame& probe, Nanos now) {
   Question& question = questions_[from];
   if (question.asked_at == kLongAgo || question.result) return;
   Position lower = said.value;
-  if (question.end == kMostValue && said.kind == kProbeLower && lower != 0 &&
-      lower < log(now).retained_from()) {
-    question.result = Result::outlived;
-    return;
+  if (question.end == kMostValue && said.kind == kProbeLower && lower == 0)
+    question.at_bottom = Result::empty;
+  if (said.kind == kProbeDropped) {
+    if (said.value < question.end) return;  // it is about another ask
+    if (has_passed(said.value, log(now))) question.at_bottom = Result::overtaken;
+    lower = 0;
   }
   if (said.kind == kProbeDigest) {
     const Range window = window_at(question.end, said.scale);
@@ -139,6 +158,7 @@ void LogComparison::hear(const can::Frame& probe, Nanos now) {
         question.result = same ? Result::alike : Result::different;
         return;
       }
+      question.at_bottom = Result::alike;
     }
     lower = window.first;
   }
@@ -164,9 +184,10 @@ void LogComparison::ask(int seat, Nanos now) {
   Question& question = questions_[seat];
   // The first answer tells where the other's log ends.
   const Range held = question.end >= kMostValue ? Range{0, kMostValue} : newest_below(log(now), question.end);
-  question = {held.end, now};
+  question.end = held.end;
+  question.asked_at = now;
   if (held.end != 0) return send(seat, kProbeAsk, held.end, scale_of(held));
-  question.result = Result::alike;
+  question.result = is_bare(log(now)) ? Result::alike : question.at_bottom;
 }
 
 void LogComparison::send(int to, unsigned kind, std::uint64_t value, unsigned scale) {

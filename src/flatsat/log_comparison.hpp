@@ -18,7 +18,10 @@ class LogComparison {
   enum class Result : std::uint8_t {
     alike,
     different,
-    outlived,  // this disk's retention limit has passed all that the other has
+    // In these three they share no entry, which shows nothing.
+    empty,      // the other has none
+    overtaken,  // the other's retention limit has passed all that this one has
+    apart,
   };
 
   LogComparison(const protocol::core::Plan& plan, NodeId self, std::filesystem::path disk);
@@ -37,6 +40,7 @@ class LogComparison {
     protocol::Position end = ~protocol::Position{0};  // the two have been compared from here on
     Nanos asked_at = kLongAgo;
     std::optional<Result> result{};
+    Result at_bottom = Result::apart;  // if nothing that is left to compare says otherwise
   };
 
   disk::DiskLog& log(Nanos now);
@@ -53,7 +57,7 @@ class LogComparison {
 };
 
 // The same for two disks that are both at hand.
-bool logs_differ(const std::filesystem::path& one, const std::filesystem::path& other);
+LogComparison::Result compare_logs(const std::filesystem::path& one, const std::filesystem::path& other);
 // Nothing unless all of them can be read.
 std::optional<std::uint64_t> digest_of(disk::DiskLog& log, protocol::Range entries);
 

@@ -45,6 +45,30 @@ RunName run_on(const std::filesystem::path& folder) {
   return run;
 }
 
+// For each disk, those that may be of its run. One that is apart from most is nobody's kin.
+std::map<std::filesystem::path, std::set<std::filesystem::path>> kin_among(
+    const std::map<std::filesystem::path, RunName>& runs, std::ptrdiff_t used) {
+  using enum LogComparison::Result;
+  std::map<std::filesystem::path, std::set<std::filesystem::path>> kin;
+  std::set<std::filesystem::path> strangers;
+  for (const auto& [folder, run] : runs) {
+    int unlike = 0;
+    for (const auto& [other_folder, other] : runs) {
+      if (!may_be_one_run(run, other)) continue;
+      const auto result = (run & kUnnamedRun) == 0 ? alike : compare_logs(folder, other_folder);
+      if (result != different) kin[folder].insert(other_folder);
+      unlike += result == apart ? 1 : 0;
+    }
+    if (2L * unlike > used) strangers.insert(folder);
+  }
+  for (auto& [folder, its] : kin) {
+    std::erase_if(its, [&, &own = folder](const std::filesystem::path& other) {
+      return other != own && (strangers.contains(own) || strangers.contains(other));
+    });
+  }
+  return kin;
+}
+
 }  // namespace
 
 OwnDisk::OwnDisk(const protocol::core::Plan& plan, NodeId self, const std::filesystem::path& root)
@@ -154,7 +178,8 @@ bool OwnDisk::call_roll(socketcan::Socket& socket) {
   if (!roll.is_disputed()) undisputed_at_ = now;
   if (now > undisputed_at_ + kLongestAskingAround && !std::exchange(told_of_dispute_, true)) {
     const std::string news = fmt::format(
-        "kestrel: {} and another computer's disk are of two runs; waiting for a majority that has one\n",
+        "kestrel: {} and another computer's disk are of two runs, or share no entry that shows otherwise; "
+        "waiting for a majority that has one\n",
         folder_.string());
     std::fputs(news.c_str(), stderr);
   }
@@ -181,14 +206,8 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path
       fmt::print(stderr, "kestrel: this disk counts as blank: {}\n", error.what());
     }
   }
-  std::map<std::filesystem::path, std::set<std::filesystem::path>> kin;
-  for (const auto& [folder, run] : runs) {
-    for (const auto& [other_folder, other] : runs) {
-      if (may_be_one_run(run, other) && ((run & kUnnamedRun) == 0 || !logs_differ(folder, other_folder)))
-        kin[folder].insert(other_folder);
-    }
-  }
   const auto used = std::ranges::count_if(runs, [](const auto& one) { return one.second != kNoRun; });
+  auto kin = kin_among(runs, used);
   std::vector<std::shared_ptr<disk::Medium>> media;
   for (const auto& [folder, run] : runs) {
     std::ptrdiff_t rivals = 0;

@@ -85,12 +85,15 @@ std::vector<RunRoll::Standing> RunRoll::present(Nanos now) const {
 RunRoll::Count RunRoll::count(const std::vector<Standing>& present) const {
   Count count;
   for (const Standing& one : present) {
-    if (one.run == kNoRun) {
+    if (one.run == kNoRun || one.log == LogComparison::Result::empty) {
       ++count.blank;
     } else if (!one.log) {
       ++count.undecided;
-    } else if (one.log == LogComparison::Result::outlived) {
-      ++count.outlived;
+    } else if (one.log == LogComparison::Result::apart) {
+      ++count.apart;
+    } else if (one.log == LogComparison::Result::overtaken) {
+      ++count.ahead;
+      count.settled_ahead += one.settled ? 1 : 0;
     } else if (may_be_one_run(one.run, own_.run)) {
       ++count.kin;
       count.settled_kin += one.settled ? 1 : 0;
@@ -113,12 +116,13 @@ void RunRoll::settle_blank(const std::vector<Standing>& present) {
 
 void RunRoll::settle_used(const Count& count, Nanos now) {
   const int needed = now < own_.at + kWaitForAll ? plan_.seats() : plan_.majority();
-  // No run goes on without a majority. They would take this disk's limit over, and drop their whole log.
-  const bool outran = count.outlived >= plan_.majority();
-  own_.settled =
-      count.settled_kin > 0 || count.kin >= plan_.majority() ||
-      (count.rivals + count.undecided == 0 && !outran && count.kin + count.outlived + count.blank >= needed);
-  refused_ |= !own_.settled && (count.settled_rivals > 0 || count.rivals >= plan_.majority() || outran);
+  // Of two logs that share nothing, one would take the other's retention limit over and be dropped whole. So
+  // only a majority may do that to a disk, and no run goes on without one.
+  const int doubts = count.rivals + count.apart + count.ahead + count.undecided;
+  own_.settled = count.settled_kin > 0 || std::max(count.kin, count.settled_ahead) >= plan_.majority() ||
+                 (doubts == 0 && count.kin + count.blank >= needed);
+  refused_ |=
+      !own_.settled && (count.settled_rivals > 0 || std::max(count.rivals, count.apart) >= plan_.majority());
 }
 
 std::optional<can::Frame> RunRoll::poll(Nanos now) {
@@ -134,7 +138,7 @@ std::optional<can::Frame> RunRoll::poll(Nanos now) {
   const std::ptrdiff_t ours = std::ssize(present(now));
   const bool astray = now < other_plan_at_ + kAnswerLasts && (ours < plan_.majority() || heard.blank == ours);
   lets_stack_on_ = !refused_ && ((own_.settled && undisputed) || astray);
-  disputed_ = !lets_stack_on_ && own_.run != kNoRun && heard.rivals > 0;
+  disputed_ = !lets_stack_on_ && own_.run != kNoRun && heard.rivals + heard.apart + heard.ahead > 0;
 
   asks_ |= (!own_.settled || heard.settled_rivals > 0) && now >= asked_at_ + kAskEvery;
   if (!asks_ && !owes_answer_) return std::nullopt;

@@ -2,7 +2,8 @@
 // knows that, but here they can only ask each other, in frames of their own that no stack is shown.
 //
 // A computer's stack stays off the bus until it has *settled* on a run: that of a computer which has settled,
-// or else that of a majority of the disks. Blank disks count only if nobody shows a second run.
+// or else that of a majority of the disks. Blank disks count only if nobody shows a second run, or a log
+// that may be one's.
 #pragma once
 
 #include <optional>
@@ -43,7 +44,7 @@ class RunRoll {
   [[nodiscard]] bool has_settled() const { return own_.settled; }
   // The other computers have another run.
   [[nodiscard]] bool is_refused() const { return refused_; }
-  // Some other has, and it is not known which run is meant.
+  // Some other has or may have, and it is not known which run is meant.
   [[nodiscard]] bool is_disputed() const { return disputed_; }
   [[nodiscard]] bool lets_stack_on() const { return lets_stack_on_; }
 
@@ -61,7 +62,10 @@ class RunRoll {
     int settled_kin = 0;
     int rivals = 0;  // the most that have one other run
     int settled_rivals = 0;
-    int outlived = 0;   // see LogComparison::Result
+    // Their logs cannot be compared with this one: see LogComparison::Result.
+    int apart = 0;
+    int ahead = 0;
+    int settled_ahead = 0;
     int undecided = 0;  // their logs are still being compared
   };
 

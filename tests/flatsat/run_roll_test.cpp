@@ -3,10 +3,10 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "deploy/core_layout.hpp"
+#include "flatsat/own_disk.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::flatsat {
@@ -22,8 +22,11 @@ class UnnamedDisks : public testing::Test {
 
   void write(NodeId node, protocol::Range range, std::optional<Position> odd_one = {}) {
     std::filesystem::remove_all(disk(node));
+    add(node, range, range.first, odd_one);
+  }
+  void add(NodeId node, protocol::Range range, Position limit = 0, std::optional<Position> odd_one = {}) {
     disk::DiskLog log(disk::file_medium(disk(node)));
-    log.retain_from(range.first);
+    log.retain_from(limit);
     std::vector<protocol::Entry> entries(range.end - range.first);
     if (odd_one) entries.at(*odd_one - range.first).stream = 1;
     log.write(range.first, entries);
@@ -75,7 +78,7 @@ TEST_F(UnnamedDisks, OneThatDiffersAtAnyPositionIsRefused) {
     write(0, {0, 19'990}, odd_one);
     for (const Nanos delay : {1ms, 30ms})
       EXPECT_THAT(outcomes(delay), ElementsAre("refused", "runs", "runs")) << odd_one;
-    EXPECT_TRUE(logs_differ(disk(0), disk(1))) << odd_one;
+    EXPECT_EQ(compare_logs(disk(0), disk(1)), LogComparison::Result::different) << odd_one;
   }
 }
 
@@ -84,7 +87,7 @@ TEST_F(UnnamedDisks, ThoseOfOneRunAgreeAlthoughAsksAreRepeated) {
   write(1, {0, 20'000});
   write(2, {1280, 20'010});
   for (const Nanos delay : {1ms, 30ms, 70ms}) EXPECT_THAT(outcomes(delay), testing::Each("runs"));
-  EXPECT_FALSE(logs_differ(disk(0), disk(2)));
+  EXPECT_EQ(compare_logs(disk(0), disk(2)), LogComparison::Result::alike);
 }
 
 TEST_F(UnnamedDisks, OneWhoseRetentionLimitHasPassedAMajorityIsRefused) {
@@ -92,15 +95,39 @@ TEST_F(UnnamedDisks, OneWhoseRetentionLimitHasPassedAMajorityIsRefused) {
   write(1, {0, 1000});
   write(2, {0, 1010});
   EXPECT_THAT(outcomes(), ElementsAre("refused", "runs", "runs"));
+  EXPECT_EQ(own_disks(root_).size(), 2);
   write(2, {5120, 6010});
+  EXPECT_EQ(own_disks(root_).size(), 3);
   EXPECT_THAT(outcomes(), testing::Each("runs")) << "one old disk";
 }
 
-// A known failure: the same two disks are this run's if the second is old.
-TEST_F(UnnamedDisks, ALongerRunsStillPassesWhileAComputerIsAway) {
+TEST_F(UnnamedDisks, TwoThatShareNoEntryWaitForTheThird) {
+  for (const Position limit : {0, 1000, 5120}) {
+    std::filesystem::remove_all(root_);
+    add(0, {5120, 6000}, limit);
+    write(1, {0, 1000});
+    for (const Nanos delay : {1ms, 30ms, 70ms})
+      EXPECT_THAT(outcomes(delay, 2), ElementsAre("waits", "waits")) << limit;
+  }
+}
+
+TEST_F(UnnamedDisks, AnEmptyOneVouchesForNeither) {
   write(0, {5120, 6000});
-  write(1, {0, 1000});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcomes(1ms, 2).front(), "runs"), "runs");
+  write(1, {0, 0});
+  write(2, {0, 1000});
+  EXPECT_THAT(outcomes(), ElementsAre("waits", testing::_, "waits"));
+  EXPECT_THAT(outcomes(1ms, 2), testing::Each("runs"));
+}
+
+TEST_F(UnnamedDisks, OneWhoseEntriesLieBetweenTwoOfTheirErasIsRefused) {
+  write(0, {5120, 6000});
+  for (const NodeId node : {1, 2}) {
+    write(node, {0, 1000});
+    add(node, {20'000, 21'000});
+  }
+  EXPECT_THAT(outcomes(), ElementsAre("refused", "runs", "runs"));
+  EXPECT_THAT(outcomes(1ms, 2), testing::Each("waits"));
+  EXPECT_EQ(own_disks(root_).size(), 2);
 }
 
 }  // namespace
