@@ -5,13 +5,13 @@
 
 namespace kestrel::disk {
 
-// Reads fail where they touch one stretch of one segment.
+// Reads fail where they touch one stretch of one segment, or everywhere.
 class BadSectors final : public Medium {
  public:
   std::vector<SegmentId> segments() override { return sound->segments(); }
   std::size_t size(SegmentId segment) override { return sound->size(segment); }
   Buffer read(SegmentId segment, std::size_t offset, std::size_t size) override {
-    if (segment == bad_segment && offset < bad.end && offset + size > bad.first)
+    if (all_bad || (segment == bad_segment && offset < bad.end && offset + size > bad.first))
       throw ReadError("bad sector");
     return sound->read(segment, offset, size);
   }
@@ -26,6 +26,7 @@ class BadSectors final : public Medium {
   std::shared_ptr<Medium> sound = memory_medium();
   SegmentId bad_segment = 0;
   Range bad{};
+  bool all_bad = false;
 };
 
 // All of its newest segment.

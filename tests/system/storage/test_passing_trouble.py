@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from preload import preload
-from running import Running
+from running import Running, eventually
 from runs import summary_of
 from spread import await_life
 from stored import spread, swap
@@ -30,6 +30,33 @@ def test_disks_that_cannot_be_read_as_a_run_ends_are_not_called_lost_for_good(ke
     assert summary_of(out)["promises"]["durability"]["verdict"] == "broken"
     kestrel("check", out)
     kestrel("run", six, *QUICK, 0.2, "--resume", "--out", out)
+
+
+def test_read_errors_that_pass_are_no_loss_under_a_retention_limit(binary, tmp_path):
+    out, switch, vehicle = tmp_path / "run", tmp_path / "unreadable", tmp_path / "vehicle.toml"
+    text = """bitrate = 1_000_000
+        data_bitrate = 10_000_000
+        max_frame_bytes = 64
+        bound = {crashes = 1}
+        hardware = {disk_retention_s = 1}
+        classes = {bulk = 100}
+        stream = [{name = "s", sender = "a", class = "bulk", bytes = 256, period_ms = 0.8}]
+    """
+    vehicle.write_text(text + "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in "abc"))
+    shim = preload("unreadable_disks", tmp_path) | {"UNREADABLE": str(switch)}
+    with Running(
+        binary, ["run", vehicle, *QUICK, 3600, "--realtime", "--out", out], out, tmp_path / "log", shim
+    ) as run:
+        run.run_on(0.5)
+        switch.touch()
+        eventually(lambda: run.output().count("cannot write its real disk") == 3, "three failing disks")
+        switch.unlink()
+        eventually(lambda: not any(out.glob("disks/*/00000000.klog")), "a drop", patience=200)
+        run.process.terminate()
+        run.process.wait()
+    summary = summary_of(out)
+    assert summary["promises"]["durability"]["verdict"] == "held"
+    assert summary["accepted"] > 4000
 
 
 def test_log_does_not_pass_beside_a_damaged_record(kestrel, six, tmp_path):
