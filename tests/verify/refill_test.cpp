@@ -147,6 +147,17 @@ TEST_F(Refilling, AReplacedDiskIsWholeWithinASecondAndAQuarterMoreThanTheSpareCa
   EXPECT_THAT(breaches(), IsEmpty()) << "it is no longer retained";
 }
 
+// A kill can take the drop out of the record.
+TEST_F(Refilling, ADiskNeedNotBeRefilledBelowTheLimitThatItStartsWith) {
+  swap(kFcA);
+  holdings.back().end = 300;
+  copy_to(kFcA, 300);
+  traffic(1200ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  holdings.back().first = 301;
+  EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+}
+
 TEST_F(Refilling, FetchesAndListsGiveARefillNoMoreTime) {
   load(can::Purpose::transfer, 9, 3s);
   swap(kFcA);
