@@ -627,3 +627,10 @@ The lead developer, a model, made neither of the first two changes.
 | `test_a_computer_that_always_dies_as_it_records…` | As strict in its aim. The eras used still may not grow with time, and now have an upper limit too. |
 | Paced seed 20753 may lose 170 messages, where it had lost 130 | Gentler. It is a known loss that has grown, and is to be brought back under its old size. |
 | Two of the checker's waits for a gateway's takeover were later lengthened by a class's deadline | Not read yet. |
+
+### Changed with the fix for distant files on a pool
+
+| change | ruling |
+| --- | --- |
+| `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Not read yet. |
+| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". | Not read yet. |

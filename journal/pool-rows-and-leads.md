@@ -6,7 +6,7 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 
 | row | ruling | test |
 | --- | --- | --- |
-| K16: a program does without an unsent file | Fixed for the nearest 2,000 files in and under the job's folders. Open for others. | `test_a_program_that_later_does_without_a_file_has_not_passed`; expected to fail: `test_a_program_that_does_without_a_distant_file_has_not_passed` |
+| K16: a program does without an unsent file | Fixed by decoys for the nearest files, and [by a seccomp filter](bugs/pool-passes-a-program-without-a-distant-file.md) for the rest. Two corners are open. | `test_a_program_that_later_does_without_a_file_has_not_passed`, `test_pool_lookups.py` |
 | K24: `watch` has no password | No breach. It listens on 127.0.0.1 unless told otherwise, and only reads. A password would be a feature. | `test_watching_changes_no_history_and_no_file`, `test_it_refuses_what_is_no_run_and_requests_that_are_not_the_pages` |
 | K25: the token runs any program, and a short one can be guessed | No breach. Running the holder's programs is what a pool is for, and its promises assume a long token. A sandbox would be a feature. | `test_only_the_token_opens_a_port_and_no_other_port_is_open`, `test_no_program_is_given_the_token` |
 | K36: a history does not show how its parts ended | Fixed for parts that this release writes. | `test_a_history_shows_how_its_parts_ended` |
@@ -43,9 +43,9 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | `decode` exits with 2 after a resume with a changed vehicle | No breach. Only the record has the streams' places, and the message says to give the folder. | `test_a_changed_resume_is_decoded_by_its_folder` |
 | passing-read-errors-are-called-lost-under-retention | Left as it is, by reading alone. If no disk can read an entry as the limit passes it, nothing shows that it could ever have been read again. To pass that would be a new excuse. | none |
 
-## What would close K16
+## The designs for K16
 
-None of these has been built.
+The last was built, beside the decoys, with a little of the first.
 
 - **More decoys,** for the folders above the job's. Any number of them has an edge, and none can stand at an absolute path, since that is the worker's own.
 - **A link for each folder that was not listed,** whose time of access shows that a program went through it. That needs a mount that records such times, does not say which file was wanted, and would refuse programs that only write there.

@@ -16,7 +16,7 @@ So decoys stay, and a runner asks its worker before it reports anything. A decoy
 One more decoy lies where no program looks. If that is read too, as by a backup, that second's reads are ignored. A program that only tests for a file now finds it, as it would at home.
 Dangling links would act more like missing files, but only their access times show a lookup, and `noatime` hides those. This costs an inotify watch for each decoy, two `stat`s of each sent file for each task, and one repeat.
 
-**Still open.** A file outside the job's folders, or past the nearest 2,000, has no decoy. A seccomp listener would see every failed lookup, and we did not build one.
+A file outside the job's folders, or past the nearest 2,000, has no decoy. [A later fix](pool-passes-a-program-without-a-distant-file.md) covers those.
 
 **Test.** `test_a_program_that_starts_without_its_settings_has_not_passed`, `test_a_program_that_later_does_without_a_file_has_not_passed`, `test_a_program_finds_the_files_that_it_only_tests_for`, `test_a_file_that_a_worker_loses_during_a_job_fails_no_seed`,
-`test_no_vehicle_is_blamed_for_what_a_stranger_does_to_its_files`, and the known failure `test_a_program_that_does_without_a_distant_file_has_not_passed`.
+`test_no_vehicle_is_blamed_for_what_a_stranger_does_to_its_files`, and `test_a_program_that_does_without_a_distant_file_has_not_passed`.

@@ -4,7 +4,6 @@
 #include <sys/inotify.h>
 #include <sys/stat.h>
 
-#include <deque>
 #include <fstream>
 #include <thread>
 #include "provenance/provenance.hpp"
@@ -22,38 +21,68 @@ constexpr const char* kStrangersFile = "bait";
 constexpr std::string_view kBlank = " \t \n";
 constexpr std::uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
 
-bool may_hold_settings(const fs::path& folder) {
-  std::error_code unreadable;
-  const fs::path back = fs::relative(folder.parent_path(), folder, unreadable);
-  const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
-  return !leads_in_a_circle && folder.filename() != ".git" && folder.filename() != "__pycache__" &&
-         ::access(folder.c_str(), X_OK) == 0 && !shard::is_claimed(folder);
-}
-
-}  // namespace
-
-std::vector<std::string> unsent_files(const Job& job) {
-  constexpr int kMostLookedAt = 2000;
-  std::deque<fs::path> folders{job.folders.front()};
-  std::set<fs::path> known{folders.front()};
-  for (const File& file : job.files) {
-    known.insert(file.path);
-    if (const fs::path folder = fs::path(file.path).parent_path(); known.insert(folder).second)
-      folders.push_back(folder);
-  }
-  std::vector<std::string> unsent;
+// Adds what the folders hold, and if `deep` what their folders hold, until it has looked at so many entries.
+void add_unsent(std::vector<std::string>& unsent, std::deque<fs::path> folders,
+                const std::set<fs::path>& known, int most, bool deep) {
   std::error_code unreadable;
   for (int looked_at = 0; !folders.empty(); folders.pop_front()) {
     for (const fs::directory_entry& entry : fs::directory_iterator(folders.front(), unreadable)) {
       if (known.contains(entry)) continue;
-      if (++looked_at > kMostLookedAt) return unsent;
-      const std::string name = entry.path().filename();
-      // Each worker has its own.
-      const bool is_library = name.ends_with(".so") || name.find(".so.") != std::string::npos;
-      if (entry.is_regular_file(unreadable) && !is_library) unsent.push_back(entry.path());
-      if (entry.is_directory(unreadable) && may_hold_settings(entry)) folders.push_back(entry);
+      if (++looked_at > most) return;
+      if (!may_be_missed(entry)) continue;
+      const bool is_folder = entry.is_directory(unreadable);
+      unsent.push_back(is_folder ? entry.path() / "" : entry.path());
+      if (is_folder && deep) folders.push_back(entry);
     }
   }
+}
+
+}  // namespace
+
+bool is_library(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.ends_with(".so") || name.find(".so.") != std::string::npos;
+}
+
+bool may_be_missed(const fs::path& path) {
+  std::error_code unreadable;
+  if (!fs::is_directory(path, unreadable)) return fs::is_regular_file(path, unreadable) && !is_library(path);
+  const fs::path back = fs::relative(path.parent_path(), path, unreadable);
+  const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
+  return !leads_in_a_circle && path.filename() != ".git" && path.filename() != "__pycache__" &&
+         ::access(path.c_str(), X_OK) == 0 && !shard::is_claimed(path);
+}
+
+std::deque<fs::path> own_folders(const Job& job) {
+  std::deque<fs::path> folders;
+  std::set<fs::path> known;
+  const auto add = [&](const fs::path& folder) {
+    if (known.insert(folder).second) folders.push_back(folder);
+  };
+  if (!job.folders.empty()) add(job.folders.front());
+  for (const File& file : job.files) add(fs::path(file.path).parent_path());
+  std::ranges::for_each(job.folders, add);
+  return folders;
+}
+
+std::vector<std::string> unsent_files(const Job& job) {
+  constexpr int kMostInAndUnder = 2000;
+  constexpr int kMostAbove = 500;
+  const std::deque<fs::path> own = own_folders(job);
+  std::set<fs::path> known(own.begin(), own.end());
+  for (const File& file : job.files) known.insert(file.path);
+  std::vector<std::string> unsent;
+  add_unsent(unsent, own, known, kMostInAndUnder, true);
+  // A worker has the folders above those too, and Python lists each one from which it imports.
+  known.insert(unsent.begin(), unsent.end());
+  std::deque<fs::path> above;
+  for (std::deque<fs::path> below = own; !below.empty(); below.pop_front()) {
+    const fs::path parent = below.front().parent_path();
+    if (known.contains(parent / "") || !known.insert(parent).second) continue;
+    above.push_back(parent);
+    below.push_back(parent);
+  }
+  add_unsent(unsent, above, known, kMostAbove, false);
   return unsent;
 }
 
@@ -73,6 +102,7 @@ void Decoys::lay_one(const std::string& file) {
   const fs::path decoy = decoy_of(file);
   std::error_code in_the_way;
   fs::create_directories(decoy.parent_path(), in_the_way);
+  if (file.ends_with('/')) return;
   // To run one reads it too. On the PATH, it must not hide the worker's own program of that name.
   const std::string name = decoy.filename();
   const bool hides =

@@ -234,6 +234,15 @@ def heater(root, tmp_path):
 
 
 @pytest.fixture
+def own_mounts(tmp_path):
+    """The words that give a command mounts of its own."""
+    unshare = ["unshare", "--user", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "mount", "--bind", tmp_path, tmp_path], capture_output=True).returncode:
+        pytest.skip("this user cannot mount a file system of its own")
+    return unshare
+
+
+@pytest.fixture
 def make_pool(binary, environment, tmp_path):
     """make_pool(SERVERS) gives a Pool that is yet to be started. All its processes end with the test."""
     with contextlib.ExitStack() as stack:

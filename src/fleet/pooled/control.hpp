@@ -21,6 +21,8 @@ class Control {
   std::vector<Line> call_roll();
   // Of the vehicles that have been heard lately.
   std::map<std::uint64_t, Line> in_flight();
+  // Its copies, with the one that speaks for it first.
+  std::vector<Beacon> copies_of(std::uint64_t item);
 
   // Returns what came of it, once it is in the journal. Threads may call this at once.
   [[nodiscard]] std::string inject(std::uint64_t item, const std::string& fault) const;
@@ -56,8 +58,6 @@ class Control {
 
  private:
   void listen_long_enough();
-  // Its copies, with the one that speaks for it first.
-  std::vector<Beacon> copies_of(std::uint64_t item);
   void save_failure(std::uint64_t item, const std::string& failure);
   // A landing that no command has collected, if it has missed no injection. Its failure is saved.
   std::optional<Landing> landing_in(const pool::Outcome& outcome);

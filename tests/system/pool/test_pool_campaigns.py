@@ -284,10 +284,12 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     shutil.rmtree(rig.folder / "alone")
     pool.start([pool.binary, *rig.campaign, "--out", "alone"], "alone", rig.folder).wait(1)
     needs = "open('extra/tables/gains'); open('extra/logs/today', 'w')"
-    (pool.folder / "distant").touch()
+    (pool.folder / "far").mkdir()
+    (pool.folder / "far/distant").touch()
     for seeds, code, cause in (
-        ([1, 2, 3, 4], "assert os.path.exists('../distant')", "every run failed on the pool"),
-        ([2], "open('../distant')", "seed-2: a program did not find ../distant"),
+        ([1, 2, 3, 4], "assert 'MACHINE' not in os.environ", "every run failed on the pool"),
+        ([1, 2, 3], "assert os.path.exists('../far/distant')", "far/distant, which has not travelled"),
+        ([2], "open('../far/distant')", "seed-2: a program did not find ../far/distant"),
         ([2, 3], needs, "extra/tables/gains, which has not travelled"),
     ):
         for seed in range(1, 5):

@@ -9,7 +9,6 @@ import time
 
 import pooled_fleets
 import pytest
-from known import known_breach
 from pooled_fleets import GAUGE, Fleet, fly_unfollowed, is_flying
 from pools import Rig
 from running import eventually
@@ -213,7 +212,6 @@ def test_a_program_finds_the_files_that_it_only_tests_for(make_pool, tmp_path):
     fleet.command.wait(1)
 
 
-@pytest.mark.known_failure("only files in and under the job's folders have decoys")
 def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tmp_path_factory):
     pool = make_pool()
     pool.servers[0].start()
@@ -222,9 +220,8 @@ def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tm
         pool, "--vehicles", 1, start=reads_its_settings(beside).replace("etc/", f"../{beside.name}/etc/")
     )
     fleet.slow.unlink()
-    fleet.command.wait(0, 1, 2)
-    with known_breach():
-        assert fleet.command.process.returncode != 0
+    fleet.command.wait(2)
+    assert "etc/gauge.ini, which has not travelled" in fleet.command.output()
 
 
 def test_a_stopped_fleet_is_incomplete_in_every_output(make_pool, tmp_path):

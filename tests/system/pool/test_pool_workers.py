@@ -14,15 +14,6 @@ from preload import preload
 from running import eventually
 from runs import summary_of
 
-OWN_MOUNTS = ["unshare", "--user", "--map-root-user", "--mount"]
-
-
-@pytest.fixture
-def own_mounts(tmp_path):
-    if subprocess.run([*OWN_MOUNTS, "mount", "--bind", tmp_path, tmp_path], capture_output=True).returncode:
-        pytest.skip("this user cannot mount a file system of its own")
-    return OWN_MOUNTS
-
 
 def make_read_only(machine):
     enter = (

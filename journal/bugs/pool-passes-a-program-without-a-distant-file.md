@@ -1,0 +1,31 @@
+# pool-passes-a-program-without-a-distant-file
+
+**Found by** the audit of what the docs admit, as K16 and K76. It is what [the decoys](pool-passes-a-program-whose-settings-file-was-not-sent.md) left open.
+
+**How it showed.** A program that read `../site/gauge.ini` if it was there failed on one machine, and passed on a pool. One that failed for want of it, without naming it, was blamed.
+
+**Cause.** Only the nearest 2,000 files had decoys, and nothing heard of a lookup elsewhere.
+
+**Fix.** A runner with programs puts itself under a seccomp filter, which needs no privilege, and gives the listener to its worker. That looks up each path first, notes those that are missing and the folders
+that are listed, and lets the call go on (`pool/lookups`). The notes go home with each result, and the submitter sees whether it has any of them (`pool/sought`). A program's failure is excused only by what was missed before it.
+
+**What ordinary programs needed.**
+
+- Python finds modules by listing a folder, so `sys.path.insert(0, "..")` fails no lookup. The folders above the job's therefore have decoys too, and every folder that was seen exists on the worker.
+- A file that came after the job was submitted does not count. Otherwise a file that is used as a switch ends a fleet.
+- The loader, the C library, Python and the search of the PATH miss hundreds of paths that another machine may have.
+- `Path("log").resolve()` looks for a file that is only to be written, and the submitter has it from its own start of the programs. The test of an ordinary program showed that. We forgive a miss only if the file is then
+  opened to be appended to. To forgive every file that is then made would pass a program that writes its defaults when it finds no settings.
+
+**Rejected.** A preloaded library misses static programs and the C library's own calls. A tracer has no trouble with signals, but the bus traces paused nodes itself, and reads their states. To drop the decoys
+would refuse every program that tests for a nearby file before it writes it, and would leave a worker unable to refuse a job while the submitter is away.
+
+**Cost.** Each lookup waits for a thread of the worker. Programs gain no rights from setuid files. A program that tests for a distant output before it overwrites it is refused, until that file is sent or deleted at home.
+Up to 500 more names travel. Jobs without programs have no filter.
+
+**Still open.** A signal whose handler lacks `SA_RESTART` makes a waiting lookup fail with EINTR. That is new, and Python retries an `open` but not a `stat`. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` would cover only
+a part of the wait. We kept the fix, since the old bug needed only a settings file. And a listing of a folder of scripts is not judged, since Python lists it anyway, so files past the last decoy go unnoticed there.
+Not tried: 32-bit programs, io_uring, names that are not UTF-8, and kernels that forbid a worker to read its descendants' memory. For those only the decoys work.
+
+**Test.** `test_a_distant_file_is_missed_however_a_program_looks_for_it`, `test_a_program_that_fails_for_want_of_a_distant_file_is_not_blamed` and the rest of `test_pool_lookups.py`.
+Expected to fail: `test_a_programs_own_signal_handler_spoils_no_lookup`, `test_a_program_that_lists_a_crowded_folder_of_scripts_has_not_passed`.
