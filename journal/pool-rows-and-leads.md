@@ -24,6 +24,8 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 | Lead: a server with a new name | Fixed. | `test_a_server_with_a_new_name_takes_the_place_of_the_old_one` |
 | Lead: a wrong clock | Ruled out for Kestrel's processes. Certificates and streams have no dates to expire. The engine's own clock cannot be moved by a preload, and is untried. | `test_a_flight_ends_although_its_workers_clock_is_set_back` |
 | Lead: jobs of 1 GiB | One of 1,020 MiB passed when an earlier developer tried it. | none, for its size |
+| Leads: a worker's `injections.jsonl` is deleted; a damaged flight stays on the shelf | Both were real, and are [fixed](bugs/pool-passes-a-vehicle-whose-injections-were-deleted.md). | `test_pool_records.py` |
+| Leads: stale gathered disks, and computers that are started by hand, pass the audit of old disks | Both were real, and are [fixed](bugs/audit-of-old-disks-is-skipped.md). | `test_copied_segments.py` |
 | Lead: servers stay `catching up` | [Mostly fixed](bugs/pool-servers-stay-catching-up.md). One of the last 38 rounds of random faults had not ended when we stopped. | `test_a_server_that_alone_has_kept_its_disk_joins_the_others_again` |
 
 ## The checker and `decode`

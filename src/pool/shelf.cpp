@@ -161,16 +161,13 @@ void ShelfSweeper::sweep() {
   for (const fs::path& folder : fs::directory_iterator(shelf_, gone)) {
     const std::string path = kShelf / folder.filename();
     const std::string job = job_of(folder);
-    if (!is_name(job) || wanted_.contains(path)) continue;
+    if (!is_name(job)) continue;
     const auto [note, is_new] = notes.try_emplace(job);
     auto& wanted = note->second;
     if (is_new) wanted = parse_as<std::set<std::string>>(store_.note(job, kWantedNote).text);
     if (!wanted) continue;
-    if (std::ranges::any_of(*wanted, [&](const std::string& start) { return path.starts_with(start); })) {
-      wanted_.insert(path);
-    } else {
+    if (std::ranges::none_of(*wanted, [&](const std::string& start) { return path.starts_with(start); }))
       fs::remove_all(folder, gone);
-    }
   }
 }
 
@@ -290,6 +287,15 @@ std::string inspect(Connection& connection, const RemoteFolder& folder, const st
 
 void release_shelves(Connection& connection, const std::string& job, const std::set<std::string>& wanted) {
   insist(kLongestElection, [&] { Store(connection).put_note(job, kWantedNote, text_of(wanted)); });
+}
+
+void release_from_shelves(Connection& connection, const std::string& job, const std::string& start) {
+  Store store(connection);
+  if (store.note(job, kWantedNote).sequence == 0) return;  // the job is yet to end, or long over
+  store.amend_note(job, kWantedNote, [&](const Stored& held) {
+    auto wanted = parse_as<std::set<std::string>>(held.text);
+    return wanted && wanted->erase(start) != 0 ? text_of(*wanted) : held.text;
+  });
 }
 
 void clear_from_shelf(Connection& connection, const RemoteFolder& folder) {

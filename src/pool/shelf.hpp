@@ -67,7 +67,6 @@ class ShelfSweeper {
  private:
   Store store_;
   std::filesystem::path shelf_;
-  std::set<std::string> wanted_;
   std::map<std::filesystem::path, std::uint64_t> items_;  // of the outcomes that it has read
 };
 
@@ -114,5 +113,7 @@ void decline_outcome(Connection& connection, const RemoteFolder& folder);
 void clear_from_shelf(Connection& connection, const RemoteFolder& folder);
 // Gives up all that a finished job has on any machine's shelf, apart from the folders whose paths begin so.
 void release_shelves(Connection& connection, const std::string& job, const std::set<std::string>& wanted);
+// Later gives up one of those too.
+void release_from_shelves(Connection& connection, const std::string& job, const std::string& start);
 
 }  // namespace kestrel::pool

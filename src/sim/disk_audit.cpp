@@ -111,11 +111,13 @@ std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& p
 
   // What --keep has dropped is left only on the other disks.
   std::set<Position> confirmed;
+  std::optional<Position> furthest;
   NodeSet ungathered = vehicle.computers() & ~only(computer);
   for (NodeId other = 0; other < kMaxNodes; ++other) {
     const std::filesystem::path copy = disk::disk_folder(run_, other);
     if (!contains(ungathered, other) || !exists(copy)) continue;
     ungathered &= ~only(other);
+    furthest = std::max(furthest, store::highest_on(copy));
     for (const Piece& piece : store::pieces_on(copy, ends)) {
       const auto part = std::ranges::find(parts, piece.first, &Piece::first);
       if (part == parts.end() || part->end != piece.end) continue;
@@ -123,10 +125,14 @@ std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& p
       confirmed.insert(piece.first);
     }
   }
-  if (ungathered == 0 || confirmed.size() == parts.size()) return {};
+  // Only copies that reach so far show that no other disk has it. They may have been gathered too early.
+  const auto is_settled = [&](const Piece& part) {
+    return confirmed.contains(part.first) || (ungathered == 0 && furthest >= part.end - 1);
+  };
+  if (std::ranges::all_of(parts, is_settled)) return {};
   return fmt::format(
       "{}'s disk is of 0.6.0 or earlier and incomplete, and --keep has dropped what would show it to be this "
-      "run's; copy the other computers' disks into {} first, or move that one away",
+      "run's; copy the other computers' disks, as they are now, into {} first, or move that one away",
       vehicle.nodes[computer].name, (run_ / "disks").string());
 }
 

@@ -145,16 +145,21 @@ void for_each_disk_in(const fs::path& folder, const auto& visit) {
 
 }  // namespace
 
+StockedDisk stock_on(const fs::path& disk) {
+  const record::Lineage served = proven_lineage_of(disk);
+  const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk)).highest;
+  return {highest ? *highest + 1 : 0,
+          served.size(),
+          served.empty() ? "" : served.back(),
+          reach_of(disk),
+          served.empty() ? ends_of(disk) : std::vector<Stretch>(),
+          served.empty() || has_bare_labels(disk)};
+}
+
 std::string stock_of(const fs::path& folder) {
   auto stock = nlohmann::json::object();
   for_each_disk_in(folder, [&](const fs::path& disk, const std::string& log) {
-    const record::Lineage served = proven_lineage_of(disk);
-    const std::optional<record::Position> highest = require_kin(disk, lineage_of(disk)).highest;
-    stock[log].emplace(
-        disk.filename().string(),
-        StockedDisk{highest ? *highest + 1 : 0, served.size(), served.empty() ? "" : served.back(),
-                    reach_of(disk), served.empty() ? ends_of(disk) : std::vector<Stretch>(),
-                    served.empty() || has_bare_labels(disk)});
+    stock[log].emplace(disk.filename().string(), stock_on(disk));
   });
   return stock.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -26,6 +26,8 @@ struct StockedDisk {
   [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras,
                            const vehicle::Vehicle& earlier) const;
 };
+// Throws vehicle::InputError or disk::VersionError.
+StockedDisk stock_on(const std::filesystem::path& disk);
 // What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".
 std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::string& log, NodeId computer);

@@ -355,6 +355,10 @@ fs::path Control::fetch(std::uint64_t item) {
       download(client_->connection(), folder(), item, landing);
       move_in(folder(), item);
       pool::attempt([&] { pool::clear_from_shelf(client_->connection(), landing.folder); });
+      // Any earlier flight was kept only until now, and its machine may be away.
+      pool::attempt([&] {
+        pool::release_from_shelves(client_->connection(), charter_.job, shelf_prefix(charter_.job, item));
+      });
       return folder() / name;
     }
     return fetch_so_far(item);

@@ -50,6 +50,7 @@ bool Escort::visit(sim::Simulation& simulation) {
     if (may_go_on && Clock::now() >= held_until_) break;
   }
   last_visit_ = simulation.elapsed();
+  news_.intrusions = simulation.intrusions().size();
   return orders_.owner && news_.applied == orders_.request.journal.size();
 }
 

@@ -25,8 +25,10 @@ struct News {
   std::string reply_to{};
   Answer answer{};
   std::int64_t last_visit_ns = 0;  // once the flight has ended
+  std::size_t intrusions = 0;      // as many are in its folder's own journal
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer, last_visit_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer, last_visit_ns,
+                                   intrusions)
 
 class Escort {
  public:

@@ -215,3 +215,33 @@ def test_the_same_command_collects_its_fleet_although_an_input_has_gone(make_poo
     pool.submit(*fleet.arguments, "--seed", 9, name="other").wait(2)
     pool.submit(*fleet.arguments, name="second").wait(0)
     assert pool.kestrel("check", fleet.out / "vehicle-001").returncode == 0
+
+
+@pytest.mark.parametrize("damage", ["deleted", "cut short"])
+def test_a_vehicle_whose_worker_loses_its_injections_is_replayed(make_pool, damage):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(is_flying)
+    (journal,) = machine.folder.glob("jobs/*/scratch/*/injections.jsonl")
+    before = journal.stat().st_size
+    fleet.inject(1, "burst", "bus=a", "frames=3")
+    eventually(lambda: journal.stat().st_size > before, "its line", 300)
+    journal.unlink() if damage == "deleted" else os.truncate(journal, before)
+    fleet.expect_exact_histories(1)
+    assert "injections.jsonl is missing or cut short" in fleet.command.output()
+    eventually(lambda: not list(machine.folder.glob("shelf/*")), "the damaged flight goes", 300)
+
+
+def test_a_damaged_flight_stays_on_the_shelf_just_until_its_large_replay_is_fetched(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, payload=with_dump(257 << 20, "bytes(4)"))
+    fleet.await_roll(is_flying)
+    next(machine.folder.glob("jobs/*/scratch/*/injections.jsonl")).unlink()
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    assert len(list(machine.folder.glob("shelf/*"))) == 2
+    assert pool.kestrel("pool", "fetch", fleet.out).returncode == 0
+    (fleet.out / "vehicle-001/dump").unlink()
+    eventually(lambda: not list(machine.folder.glob("shelf/*")), "the damaged flight goes", 300)

@@ -1,6 +1,8 @@
 """Segments that are restored from the wrong backup, over those of the same names."""
 
+import os
 import shutil
+import sys
 
 import pytest
 from running import Running, eventually
@@ -142,6 +144,48 @@ def test_a_rigs_own_old_disk_with_such_labels_is_resumed(kestrel, binary, six, t
         assert "copy the other computers' disks" in spread(binary, six, tmp_path, "--resume", status=2)
         gather(tmp_path)
     spread(binary, six, tmp_path, "--resume")
+
+
+@pytest.mark.parametrize("left", ["early copies", "empty folders"])
+def test_disks_that_were_gathered_too_early_vouch_for_no_rigs_segment(kestrel, binary, six, tmp_path, left):
+    fly = "run", six, "--in-process", "--duration"
+    kestrel(*fly, 20, "--keep", 1, "--out", tmp_path / "run")
+    kestrel(*fly, 0.4, *OTHERS["the same until a fault"], "--out", tmp_path / "other")
+    move_to_rigs(tmp_path)
+    shutil.copy(tmp_path / "other" / SEGMENT, tmp_path / "rig-1" / SEGMENT)
+    gather(tmp_path)
+    shutil.rmtree(tmp_path / "run/disks/node-00")
+    for file in tmp_path.glob("run/disks/*/*"):
+        if left == "empty folders" or file.stem.strip("0").isdigit():
+            file.unlink()
+        elif file.suffix == ".klog":
+            os.truncate(file, 1000)
+    assert "copy the other computers' disks" in spread(binary, six, tmp_path, "--resume", status=2)
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_computer_that_is_started_by_hand_on_a_gathered_disk_is_audited_too(
+    kestrel, binary, environment, six, tmp_path, copied
+):
+    run = tmp_path / "run"
+    spread(binary, six, tmp_path, duration_s=0.4)
+    gather(tmp_path)
+    bare_labels(run)
+    if copied:
+        forge_entry(run / SEGMENT)
+    resume = "bus", six, "--resume", "--wait", 3600, "--out", run
+    program = "-c", "import kestrel; kestrel.run(kestrel.Application())"
+    by_hand = environment | {"KESTREL_BUS": str(run), "KESTREL_NODE": "fc-a"}
+    with Running(binary, resume, run, tmp_path / "bus.log") as bus:
+        eventually(lambda: "fc-a" in bus.awaited(), "the bus")
+        with Running(sys.executable, program, run, tmp_path / "fc-a.log", by_hand) as computer:
+
+            def seated():
+                awaited = kestrel("status", run, status=None).stderr.partition("is waiting for")[2]
+                return "fc-b" in awaited and "fc-a" not in awaited
+
+            eventually(lambda: computer.process.poll() is not None or seated(), "its greeting")
+            assert ("fc-a's disk differs" in computer.output()) == copied, computer.output()
 
 
 @pytest.mark.parametrize("theirs_s", [0.31, 2])
