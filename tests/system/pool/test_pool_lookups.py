@@ -97,7 +97,9 @@ def test_a_file_that_is_missed_later_excuses_no_earlier_failure(make_pool, monke
 
 def test_a_static_program_is_heard_too(make_pool, tmp_path, far):
     source = f'#include <stdio.h>\nint main(void) {{ return !fopen("{far}/gains.ini", "r"); }}'
-    subprocess.run(["cc", "-static", "-xc", "-o", tmp_path / "load", "-"], input=source, text=True, check=True)
+    subprocess.run(
+        ["cc", "-static", "-xc", "-o", tmp_path / "load", "-"], input=source, text=True, check=True
+    )
     pool = make_pool()
     pool.servers[0].start()
     fleet = fly(pool, "--send", "load", start="os.system('./load')")
