@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "record/run_json.hpp"
 
@@ -142,6 +143,21 @@ std::vector<RunInfo> Outline::infos() const {
     all[index] = parse_run_info(fields.dump());
   }
   return all;
+}
+
+void Outline::name_vehicles(const vehicle::Vehicle& latest) {
+  auto flown = std::make_shared<const vehicle::Vehicle>(latest);
+  nlohmann::json later;
+  std::size_t index = starts.size() - 1;
+  for (Part& part : parts | std::views::reverse) {
+    while (index > 0 && part.to <= starts[index - 1].to) {
+      if (nlohmann::json::parse(starts[--index].info)["vehicle"].is_null()) continue;
+      if (later.is_null()) later = nlohmann::json::parse(starts.back().info);
+      later = with_repeats(starts[index].info, later);
+      flown = std::make_shared<const vehicle::Vehicle>(parse_run_info(later.dump()).vehicle);
+    }
+    part.vehicle = flown;
+  }
 }
 
 void Outline::drop(const Gap& gap) {

@@ -34,6 +34,8 @@ struct Outline {
 
   // Of each start.
   [[nodiscard]] std::vector<RunInfo> infos() const;
+  // Gives each part its vehicle.
+  void name_vehicles(const vehicle::Vehicle& latest);
   // Of all the parts, finished or not.
   [[nodiscard]] std::vector<ProgramFailure> program_failures() const;
 

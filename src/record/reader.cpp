@@ -78,6 +78,7 @@ Reader::Reader(const std::filesystem::path& directory)
   info_ = parse_run_info(outline_.starts.back().info);
   info_.lineage = outline_.lineage;
   info_.first_nodes = outline_.first_nodes;
+  outline_.name_vehicles(info_.vehicle);
   take_back_volumes();
   if (outline_.volume > 0) note_uncopied_volumes();
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -83,12 +84,15 @@ struct Part {
   std::size_t words = 0;                           // of its lineage
   Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
   Nanos protected_deadline{};                      // likewise; 0 in an outline of 0.6.0
+  // As it then was. Only a Reader knows it.
+  std::shared_ptr<const vehicle::Vehicle> vehicle{};
 
   [[nodiscard]] bool is_before(const char* release) const {
     return ::strverscmp(version.c_str(), release) < 0;
   }
 
-  KESTREL_SAVED(version, to, finished, program_failures, words, urgent_deadline, protected_deadline);
+  KESTREL_SAVED_EXCEPT((vehicle), version, to, finished, program_failures, words, urgent_deadline,
+                       protected_deadline);
 };
 
 // A long record is cut into files, which count from 0.

@@ -45,7 +45,11 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
     return checker.own_verdict().violations();
   };
   const vehicle::Vehicle& earlier = reader.info().vehicle;
-  if (is_judged_alike(earlier, next) || breaches_under(next) >= breaches_under(earlier)) return;
+  if (is_judged_alike(earlier, next)) return;
+  const auto change = breaches_under(next) <=> breaches_under(earlier);
+  if (std::is_eq(change)) return;
+  if (std::is_gt(change))
+    throw InputError("the changed vehicle would add a breach to its record; resume it with the one it had");
   throw InputError(
       next.bound.removal != earlier.bound.removal
           ? "a longer removal_ms would excuse a breach in its record; resume it with the one it had"

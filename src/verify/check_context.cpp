@@ -32,6 +32,11 @@ CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use, reco
   verdict.streams.resize(vehicle.streams.size());
 }
 
+const vehicle::Vehicle& CheckContext::vehicle_at(Nanos at) const {
+  const auto part = parts.lower_bound(floor<std::chrono::microseconds>(at));
+  return part != parts.end() && part->second.vehicle ? *part->second.vehicle : vehicle;
+}
+
 bool CheckContext::was_protected(StreamId stream, Nanos at) const {
   const auto part = parts.lower_bound(floor<std::chrono::microseconds>(at));
   const bool recorded = part != parts.end() && part->second.protected_deadline != Nanos{0};

@@ -54,6 +54,8 @@ struct CheckContext {
     return vehicle.hardware.promises_times() && situation.timely(from, to) && rates.kept(stream, from, to) &&
            (!scarcity.ever() || !scarcity.excuses(from, to) || was_protected(stream, from));
   }
+  // The one that was running then, if the record has it. Its classes may have other numbers.
+  [[nodiscard]] const vehicle::Vehicle& vehicle_at(Nanos at) const;
   // By the vehicle that was running then.
   [[nodiscard]] bool was_protected(StreamId stream, Nanos at) const;
   // Whether the record of a part that was killed, or copied as it ran, ends then.

@@ -45,6 +45,19 @@ void Gateways::blame(const Post& post, Promise promise, const char* check, Nanos
   });
 }
 
+// Until its deadline, if either gateway sends other messages that are as urgent.
+Nanos Gateways::may_queue(const Post& post, StreamId reading, Nanos at) const {
+  const vehicle::Vehicle& vehicle = context_->vehicle_at(at);
+  const vehicle::Segment& segment = segment_of(post);
+  for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) {
+    const vehicle::Mapping* mapping = segment.mapping_of(vehicle.original(id++));
+    if ((mapping == nullptr || mapping->command) && segment.station_of(stream.sender) &&
+        stream.class_index <= vehicle.streams[reading].class_index)
+      return vehicle.deadline(vehicle.streams[reading]);
+  }
+  return {};
+}
+
 // It waits after its claim, and for the standby's claim if it cannot write.
 void Gateways::follow_wait(Post& post, Nanos now) const {
   const vehicle::Vehicle& vehicle = context_->vehicle;
@@ -63,8 +76,12 @@ void Gateways::follow_wait(Post& post, Nanos now) const {
   };
   if (post.claimed_at != kNever)
     post.held_until = std::max(post.held_until, until(post.claimed_at, 2 * removal));
-  if (post.yields_since != kNever)
-    post.yielded_until = until(post.yields_since, 4 * removal + vehicle.classes.back().deadline);
+  if (post.yields_since == kNever) return;
+  Nanos queued{};
+  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
+    if (!mapping.command) queued = std::max(queued, may_queue(post, mapping.stream, now));
+  }
+  post.yielded_until = until(post.yields_since, 4 * removal + queued);
 }
 
 void Gateways::pass_time(Nanos now) {

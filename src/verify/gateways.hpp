@@ -139,6 +139,8 @@ class Gateways {
 
   void take(const record::Event& event);
   void take(const record::Delivery& delivery);
+  // How long a reading of that stream can wait in a healthy gateway while the channel has room.
+  [[nodiscard]] Nanos may_queue(const Post& post, StreamId reading, Nanos at) const;
   void follow_wait(Post& post, Nanos now) const;
   void pass_time(Nanos now);
   void take_first(const record::HistoryEntry& entry, record::Position position, Nanos at);

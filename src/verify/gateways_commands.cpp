@@ -48,7 +48,7 @@ void Gateways::follow_other(Post& post, const can::Frame& frame, bool heard) {
 
 // They are owed only at a plain crash. A standby forgets them when in doubt, and up to 0.6.0 it kept none.
 void Gateways::inherit(Post& post, Nanos at) const {
-  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const vehicle::Vehicle& vehicle = context_->vehicle_at(at);
   for (Command& command : std::exchange(post.unheard, {})) {
     const Nanos doubt = 2 * vehicle.classes.back().deadline + vehicle.hardware.deadline_recovery();
     command.optional = is_of_0_6(at) || troubled_until_ > command.given - doubt ||

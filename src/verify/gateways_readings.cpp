@@ -85,7 +85,7 @@ void Gateways::take_reading(Post& post, const vehicle::Mapping& mapping, const r
 
 // The active gateway has passed on nothing for as long as a failed one stays in the view.
 bool Gateways::may_claim(const Post& post, const Heard& heard, Nanos at) const {
-  const Nanos removal = context_->vehicle.bound.removal;
+  const Nanos removal = context_->vehicle_at(at).bound.removal;
   const Nanos served_at = std::ranges::max(post.lanes | std::views::transform(&Lane::delivered_at));
   return post.member && at >= std::max(heard.at, served_at) + removal - std::min(slack(removal), removal / 2);
 }
@@ -211,9 +211,8 @@ void Gateways::check_claims(Post& post, Nanos now) {
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const Nanos due = std::max({lane.owed_since, std::max(lane.delivered_at, lane.submitted_at) + gap,
                                 cables_[post.segment].served_at, post.stalled_until, post.held_until});
-    if (now <= due + context_->vehicle.deadline(stream) +
-                   kRemovalTimesToClaim * context_->vehicle.bound.removal + slack(gap))
-      continue;
+    const Nanos limit = due + kRemovalTimesToClaim * context_->vehicle.bound.removal + slack(gap);
+    if (now <= limit || now <= limit + may_queue(post, mapping.stream, now)) continue;
     if (!situation.timely(due, now) ||
         !contains(situation.timeline().throughout(due, now).members(), post.node) || is_of_0_6(now))
       continue;

@@ -107,6 +107,7 @@ void Reading::on_part(const record::Part& part) {
   if (part.version.empty() || std::ranges::any_of(kTwoChannelReleases, is_it))
     context_.two_channels_until = part.to;
   context_.parts.emplace(floor<std::chrono::microseconds>(part.to), part);
+  context_.situation.on_part(part);
   if (!part.finished) context_.ran_until = part.to + kMostLostOfARecord;
   std::ranges::copy(part.program_failures, std::back_inserter(context_.verdict.program_failures));
 }

@@ -35,6 +35,7 @@ class Situation {
   // The last instant of a part is judged as if no resume followed.
   void end_part() { timeline_.keep_through(now_); }
 
+  void on_part(const record::Part& part) { spare_.on_part(part); }
   void on_fault(const record::Fault& fault);
   // Before that, for a record up to 0.6.0, which lacks its `driven_off` lines.
   void reckon_bus_off(const record::Fault& omission);

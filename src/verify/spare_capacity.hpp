@@ -2,6 +2,7 @@
 // allowances.
 #pragma once
 
+#include "record/run.hpp"
 #include "verify/faults_in_force.hpp"
 #include "verify/link.hpp"
 
@@ -19,6 +20,8 @@ class SpareCapacity {
 
   explicit SpareCapacity(const vehicle::Vehicle& vehicle);
 
+  // Until it ends, the overhead and the allowances are those of its own vehicle.
+  void on_part(const record::Part& part) { earlier_.emplace(part.to, part.vehicle); }
   // From now on, overhead counts only up to its published share of the channel.
   void on_fault() { faulted_ = true; }
   void on_frame(Nanos start, Nanos end, NodeSet senders, Use use, const Health& health);
@@ -32,12 +35,16 @@ class SpareCapacity {
   // Of the time so far in which a majority was audible, what messages and their overhead have left.
   [[nodiscard]] double share_left(Nanos now) const;
 
-  KESTREL_SAVED_EXCEPT((vehicle_, published_, removal_, rejoin_, restart_), removal_granted_at_,
+  KESTREL_SAVED_EXCEPT((vehicle_, earlier_, published_for_, published_), removal_granted_at_,
                        rejoin_granted_at_, restart_granted_at_, joining_, allowed_at_, allowed_, spare_,
                        followed_, free_from_, audible_, faulted_, audible_time_, regular_time_,
                        overhead_paid_at_);
 
  private:
+  using Flown = std::shared_ptr<const vehicle::Vehicle>;  // null for the latest
+
+  [[nodiscard]] Flown flown_at(Nanos at) const;
+  [[nodiscard]] const vehicle::Vehicle& vehicle_at(Nanos at) const;
   void allow(Nanos now, Nanos time);
   // How many of them have not had this allowance lately. They now have.
   static int grant(std::array<Nanos, kMaxNodes>& granted_at, NodeSet nodes, Nanos now);
@@ -45,10 +52,9 @@ class SpareCapacity {
   Nanos admit_overhead(Nanos end, Nanos length);
 
   Link<const vehicle::Vehicle> vehicle_;
+  std::map<Nanos, Flown> earlier_;  // by the ends of their parts
+  Flown published_for_;
   std::optional<double> published_;  // once it is needed, since it takes a plan
-  Nanos removal_;
-  Nanos rejoin_;
-  Nanos restart_;
   std::array<Nanos, kMaxNodes> removal_granted_at_{};
   std::array<Nanos, kMaxNodes> rejoin_granted_at_{};
   Nanos restart_granted_at_ = kLongAgo;
