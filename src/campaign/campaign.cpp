@@ -81,8 +81,11 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
   shard::Ledger ledger(folder, suite.shard_job(), shard,
                        suite.runs_programs() ? shard::Earlier::discard : shard::Earlier::resume);
   // A gate must not read an earlier campaign's verdict.
-  if (shard.count == 1 && exists(folder / "summary.json"))
-    std::filesystem::rename(folder / "summary.json", folder / kEarlierSummary);
+  if (shard.count == 1 || !ledger.pending().empty()) {
+    std::error_code absent;  // or another shard has come first
+    std::filesystem::rename(folder / "summary.json", folder / kEarlierSummary, absent);
+    std::filesystem::remove(folder / "report.html");
+  }
   const os::HeldFolder held(folder);
   std::ignore = suite.start_programs(folder);  // the runs will report any that starts, and fails
   const auto began = std::chrono::steady_clock::now();

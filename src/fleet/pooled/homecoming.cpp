@@ -16,12 +16,25 @@ fs::path whole_copy_of(const fs::path& fleet, std::uint64_t item) {
   return papers_in(fleet) / (folder_name(item) + ".whole");
 }
 
+fs::path arrival_of(const fs::path& fleet, std::uint64_t item) {
+  return papers_in(fleet) / (folder_name(item) + ".home");
+}
+
+// A record in its place may be any other that the user has put there.
+bool has_arrived(const fs::path& fleet, std::uint64_t item) {
+  if (fs::exists(arrival_of(fleet, item))) return true;
+  const std::optional<Landing> landing = read_logbook(fleet, item).landing;
+  const bool is_of_0_6 = landing && landing->lost.empty() && landing->sha256.empty();
+  return is_of_0_6 || !is_on_pool(fleet);
+}
+
 }  // namespace
 
 bool is_home(const fs::path& fleet, std::uint64_t item) {
   const fs::path whole = whole_copy_of(fleet, item);
   return fs::exists(fleet / folder_name(item) / record::kRecordFile) &&
-         !fs::exists(fs::path(whole).replace_extension("part")) && !fs::exists(whole);
+         !fs::exists(fs::path(whole).replace_extension("part")) && !fs::exists(whole) &&
+         has_arrived(fleet, item);
 }
 
 void download(pool::Connection& connection, const fs::path& fleet, std::uint64_t item,
@@ -57,6 +70,8 @@ void move_in(const fs::path& fleet, std::uint64_t item) {
   }
   vehicle::sync_to_disk(home);
   vehicle::sync_to_disk(fleet);
+  vehicle::write_text(arrival_of(fleet, item), "");
+  vehicle::sync_to_disk(papers_in(fleet));
   fs::remove(whole);
 }
 

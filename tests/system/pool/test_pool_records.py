@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import stat
 import time
@@ -12,6 +13,7 @@ from pooled_fleets import Fleet, fly_unfollowed, is_flying
 from preload import preload
 from proxy import Proxy
 from running import eventually
+from runs import summary_of
 
 RANDOM = "os.urandom(4)"  # so that the vehicle cannot be flown again
 
@@ -245,3 +247,32 @@ def test_a_damaged_flight_stays_on_the_shelf_just_until_its_large_replay_is_fetc
     assert pool.kestrel("pool", "fetch", fleet.out).returncode == 0
     (fleet.out / "vehicle-001/dump").unlink()
     eventually(lambda: not list(machine.folder.glob("shelf/*")), "the damaged flight goes", 300)
+
+
+def test_a_copy_in_a_vehicles_place_does_not_pass_for_its_large_flight(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    dump = f"self.ticks == 7900 and {with_dump(257 << 20, 'None')}"
+    fleet = Fleet(pool, "--vehicles", 1, tick=dump)
+    fleet.await_roll(is_flying)
+    so_far = pool.kestrel("pool", "fetch", fleet.out).stdout.strip()
+    shutil.copytree(so_far, run := fleet.out / "vehicle-001")
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    assert "still on the pool's machines" in fleet.command.output()
+    assert pool.kestrel("pool", "fetch", fleet.out).returncode == 0
+    (run / "dump").unlink()
+    assert pool.kestrel("log", run).stdout.count('"deliver"') == summary_of(fleet.out)["accepted"]
+    assert list(run.glob("earlier/*/record.kr")), "the user's copy is kept too"
+
+
+def test_a_run_in_a_lost_vehicles_place_does_not_cost_it_its_salvaged_flight(make_pool, kestrel, six):
+    pool = make_pool()
+    fleet, machine = fly_unfollowed(pool, RANDOM)
+    machine.die(disk="kept"), pool.add_machine().start()
+    pool.submit(*fleet.arguments, name="second").wait(2)
+    kestrel("run", six, "--in-process", "--duration", 0.1, "--out", pool.folder / "other")
+    shutil.copytree(pool.folder / "other", fleet.out / "vehicle-001")
+    machine.start()
+    salvaged = eventually(lambda: pool.kestrel("pool", "fetch", fleet.out).stdout.strip(), "its flight", 300)
+    assert "salvaged" in salvaged and pool.kestrel("check", salvaged).returncode == 0
