@@ -84,12 +84,14 @@ def judge(history: list[Table], vehicle: Table) -> set[str]:
     found = set()
     for stream in vehicle["stream"]:
         is_command = "to" in stream
-        on_wire = [
-            line["frame"][4:].lower()
+        # A frame that ends as a link fails has a line for each side.
+        carried = {
+            line["t"]: line["frame"][4:].lower()
             for line in history
             if line["ev"] == "frame" and line["frame"].startswith(f"{stream['can_id']:03X}#")
             if ("wheel" in line["heard_by"] and line["sent_by"] if is_command else line["heard_by"])
-        ]
+        }
+        on_wire = list(carried.values())
         in_group = [
             line["data"]
             for _, line in sorted({line["pos"]: line for line in history if line["ev"] == "deliver"}.items())
@@ -113,6 +115,8 @@ def judge(history: list[Table], vehicle: Table) -> set[str]:
 def fly(options: argparse.Namespace, seed: int) -> set[str]:
     draw, folder = random.Random(seed), options.out / str(seed)
     vehicle = draw_vehicle(draw)
+    for stream in vehicle["stream"] * options.alike:
+        stream["bytes"] = 0
     pace = vehicle["classes"]["control"] // 10
     times = [100 + 600 * n + draw.uniform(0, 50) for n in range(3)]
     if options.wild:
@@ -142,6 +146,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--wild", action="store_true", help="several faults at once, and of more kinds")
+    parser.add_argument("--alike", action="store_true", help="all frames of a stream have the same bytes")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.seeds)
     with ProcessPoolExecutor(options.jobs) as pool:

@@ -634,3 +634,10 @@ The lead developer, a model, made neither of the first two changes.
 | --- | --- |
 | `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Not read yet. |
 | In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". | Not read yet. |
+
+### Changed with the fixes of a gateway's takeover
+
+| change | ruling |
+| --- | --- |
+| `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Not read yet. |
+| The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | Not read yet. |

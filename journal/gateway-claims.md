@@ -10,7 +10,7 @@ Every earlier fix had added a rule for one such case.
 | question | chosen | not chosen |
 | --- | --- | --- |
 | Who is active? | Whoever was, until a view lacks it or the other's reading is delivered. The core tells a joiner who was in the view before its own, so two that join together agree. | The first in the view. No cut at a return is exact, since the joiner cannot know what the other has under way. |
-| What does a gateway keep? | Both keep the newest 32 frames that nobody has passed on. A delivery strikes off its frame and all before it. One that matches no frame makes those so far doubted, until a later one matches. | To drop the doubted ones. Their deliveries then match nothing either, and a standby behind a slow class never recovers. |
+| What does a gateway keep? | Both keep the frames that nobody has passed on. A delivery strikes off its frame and all before it. One that matches no frame makes those so far doubted, until a later one matches. | To drop the doubted ones. Their deliveries then match nothing either, and a standby behind a slow class never recovers. |
 | How fast does a backlog go? | One frame in each `min_gap_ms`, which is all that the plan has room for. | A burst, which the stack refuses and no proof covers. |
 | When is a backlog given up? | When it hardly shrinks. A device that sends in every gap would otherwise be passed on late for good, so those frames must be lost. | After 500 ms in any case. On stock adapters that lost two to four frames at each claim. |
 | How does a standby take a segment that the other has lost? | It submits a frame that the other owes. That *claim* has a place in the agreed order, and needs no new stream. | A request and a grant, on two hidden streams. See below. |
@@ -21,7 +21,7 @@ Every earlier fix had added a rule for one such case.
 - The first claim looked only at unconfirmed frames. A reading that was confirmed and waited for a veto was overtaken by an older one, in 3 of 500 campaign runs.
 - A reading from the active gateway was taken to show that it had written the commands before it. But one that has missed a frame of the main buses still submits, and delivers nothing. That lost commands in 2 of 300 runs with one fault at a time.
 - A claim inherited every unheard command. When a cut cable healed just then, a device on the other side got one twice, in 1 of 3,000 runs.
-- A claim came just `removal_ms` after a frame, and so together with a later frame of a periodic device. If the other's link was back by then, that went first: 1 of 600 runs. It now comes soon after a frame. Only that run, `--wild` seed 1418, showed it.
+- A claim came just `removal_ms` after a frame, and so together with a later frame of a periodic device. If the other's link was back by then, that went first: 1 of 600 runs. It now comes soon after a frame. That was `--wild` seed 1418. It needs the first gateway to claim, since the second's readings outrank its own, as in `test_a_claim_is_not_overtaken_by_a_frame_that_comes_with_it`.
 - A tester (a model) then found five more. An idle channel was taken to show an empty outbox, but a slow node leaves gaps between its own frames, so readings were doubled with no fault. A standby now also waits for the deadline if a gateway has other messages, and so does the checker.
   A mute gateway forgot its evidence when a command expired. The CANELy stacks did not tell a joiner who was there before it. `history` marked the views of 0.6.0 as this release's.
 - The checker took the first line of each position for the agreed order. A joiner's lines can come before the others' lines of earlier positions.

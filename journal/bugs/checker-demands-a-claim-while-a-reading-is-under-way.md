@@ -10,4 +10,4 @@
 
 **Cost.** It sees a missing claim later.
 
-**Test.** None of its own. The tester's check passes.
+**Test.** `test_the_checker_demands_no_claim_while_a_reading_waits_behind_a_burst`.

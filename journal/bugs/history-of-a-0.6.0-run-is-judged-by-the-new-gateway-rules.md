@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None of its own, since no stored run of 0.6.0 has a gateway's return. The tester's check passes.
+**Test.** `test_the_printed_history_of_a_return_under_0_6_0_passes`, on a record that 0.6.0 made.

@@ -30,7 +30,8 @@ struct DeviceCommand {
   Nanos expires{};
   Position position = 0;
   bool inherited = false;
-  bool doubted = false;  // the other gateway may have written it unheard
+  bool doubted = false;     // the other gateway may have written it unheard
+  bool beyond_cut = false;  // likewise, if the cable was cut
   bool repeat = false;
 };
 

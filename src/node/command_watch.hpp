@@ -27,6 +27,7 @@ class CommandWatch {
       arrears_ = Arrears::none;
     } else if (now > occupied_until_ + quiet_) {
       occupied_until_ = now;
+      idled_before_ = command.position;
       if (arrears_ == Arrears::written_since) overdue_before_ = command.position;
       arrears_ = std::max(arrears_, Arrears::begun);
     }
@@ -51,7 +52,12 @@ class CommandWatch {
       missed_at_ = std::max(missed_at_, std::exchange(oldest, {frame, arrived}).arrived);
       return;
     }
-    if (std::ranges::count(all, frame, &DeviceCommand::frame) == 1) trust_all();
+    if (std::ranges::count(all, frame, &DeviceCommand::frame) == 1) {
+      trust_all();
+    } else if (found->doubted || found->beyond_cut ||
+               (found->position < idled_before_ && found->given < arrived - removal_ / 2)) {
+      doubt_twins(found - all.begin());
+    }
     if (arrears_ == Arrears::begun) arrears_ = Arrears::written_since;
     unheard_.remove(0, found - all.begin() + 1);
   }
@@ -70,6 +76,7 @@ class CommandWatch {
   }
   // The other gateway has written a command of any kind.
   void on_written(Nanos at) {
+    written_at_ = at;
     on_busy(at, quiet_ / 2);
     on_busy(at);
   }
@@ -83,15 +90,29 @@ class CommandWatch {
     doubt_until(until);
     missed_at_ = std::max(missed_at_, until);
   }
-  void doubt(const vehicle::Stream& stream) {
-    for (DeviceCommand& one : unheard_.all()) one.doubted |= stream.is_carried_by(one.frame);
+  // The other gateway may have written those beyond a cut in the cable.
+  void suspect_cut(const vehicle::Stream& stream, Position before) {
+    for (DeviceCommand& one : unheard_.all())
+      one.beyond_cut |= one.position < before && stream.is_carried_by(one.frame);
   }
+  void rule_out_cut() {
+    for (DeviceCommand& one : unheard_.all()) one.beyond_cut = false;
+  }
+  // When the other gateway was last heard to write.
+  [[nodiscard]] Nanos written_at() const { return written_at_; }
   // The other gateway has lost the segment, which explains its silence.
   void trust_silence() { silent_until_ = kLongAgo; }
   // The other gateway has written none of them.
   void trust_all() {
     for (DeviceCommand& one : unheard_.all()) one.doubted = false;
+    rule_out_cut();
     trust_silence();
+  }
+  // A babbler writes nothing and yet stays in the view, which explains any silence. Returns when to look
+  // again.
+  Nanos look_at_other(Nanos now, bool babbles) {
+    babbles ? on_busy(now) : pass_time(now);
+    return std::min(std::max(due(), now) + removal_ / 4, kNever);
   }
   // It misses deliveries from now on.
   void forget() { unheard_.clear(); }
@@ -100,7 +121,8 @@ class CommandWatch {
   [[nodiscard]] Nanos due() const { return unheard_.all().empty() ? kNever : free_since_ + quiet_; }
   void hand_to(CommandQueue& queue) {
     for (const DeviceCommand& command : unheard_.all()) {
-      if (!command.repeat && !command.doubted && command.given > silent_until_) queue.inherit(command);
+      if (!command.repeat && !command.doubted && !command.beyond_cut && command.given > silent_until_)
+        queue.inherit(command);
     }
     unheard_.clear();
     trust_silence();
@@ -119,6 +141,14 @@ class CommandWatch {
   void doubt_until(Nanos at) {
     for (DeviceCommand& one : unheard_.all()) one.doubted |= one.given <= at;
   }
+  // That one may have been written unheard. The frame is then a later one's, up to the first that is not as
+  // suspect.
+  void doubt_twins(std::ptrdiff_t place) {
+    const can::Frame& frame = unheard_.all()[place].frame;
+    for (DeviceCommand& one : unheard_.all().subspan(place + 1)) {
+      if (one.frame == frame && !std::exchange(one.doubted, true) && one.position >= idled_before_) return;
+    }
+  }
   // If all is silent for longer than a failed gateway stays, this one may have lost the segment.
   void pass_time(Nanos now) {
     if (!unheard_.all().empty() && now > std::max(due(), heard_at_) + removal_) silent_until_ = kNever;
@@ -132,9 +162,11 @@ class CommandWatch {
   Nanos free_since_ = kLongAgo;
   Nanos occupied_until_ = kLongAgo;  // the other gateway, if it had not been idle since:
   Position overdue_before_ = 0;
+  Position idled_before_ = 0;  // those have gone unheard on an idle segment
   Arrears arrears_ = Arrears::none;
   Nanos missed_at_ = kLongAgo;
   Nanos heard_at_ = kLongAgo;
+  Nanos written_at_ = kLongAgo;
   Nanos silent_until_ = kLongAgo;
 };
 

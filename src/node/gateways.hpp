@@ -14,8 +14,9 @@ class Gateways {
       : front_(&own) {
     for (SegmentId id = 0; const vehicle::Segment& segment : vehicle.segments) {
       if (segment.station_of(node))
-        front_ = &gateways_.emplace_back(vehicle, id, controllers,
-                                         slots_.emplace_back(segment.mappings.size()), *front_);
+        front_ =
+            &gateways_.emplace_back(vehicle, id, controllers, slots_.emplace_back(segment.mappings.size()),
+                                    *front_, frames_.emplace_back(Gateway::frames_for(vehicle, id)));
       ++id;
     }
   }
@@ -26,6 +27,7 @@ class Gateways {
  private:
   Application* front_;
   std::list<std::vector<Gateway::Slot>> slots_;
+  std::list<std::vector<Gateway::Frame>> frames_;
   std::list<Gateway> gateways_;
 };
 

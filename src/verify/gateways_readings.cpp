@@ -31,7 +31,7 @@ void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::S
   if (!stalled && !may_be_known) lane.owed_since = std::min(lane.owed_since, line.at);
   if (!stalled && !lane.fresh.empty()) lane.fresh.back().overtaken_at = line.at;
   // The first few may be all that a stalled gateway's controller has kept.
-  const int first_few = context_->vehicle.hardware.rx_queue + vehicle::kMaxWaitingReadings;
+  const int first_few = context_->vehicle.hardware.rx_queue + context_->vehicle.waiting_readings(mapping);
   if (lane.fresh.size() > first_few + kMostRemembered) lane.fresh.erase(lane.fresh.begin() + first_few);
   Heard heard{.data = line.frame.data, .queued = line.since, .at = line.at};
   note_pace(post, mapping, heard, stalled);
@@ -49,7 +49,7 @@ void Gateways::note_pace(Post& post, const vehicle::Mapping& mapping, Heard& hea
   const bool real = heard.queued == heard.at;
   const bool dated = !real || heard.at > std::max(post.stalled_until, post.held_until) + slack({});
   const bool keeps_pace = dated && lane.next_turn - gap + (real ? slack({}) : kSameInstant) < heard.at;
-  if (!keeps_pace || std::ssize(lane.fresh) >= vehicle::kMaxWaitingReadings) {
+  if (!keeps_pace || std::ssize(lane.fresh) >= context_->vehicle.waiting_readings(mapping)) {
     for (Heard& earlier : lane.fresh) earlier.turn = kNever;
   }
   heard.turn = keeps_pace ? std::max(heard.at, lane.next_turn) : kNever;
@@ -73,7 +73,7 @@ void Gateways::take_reading(Post& post, const vehicle::Mapping& mapping, const r
   if (sender == post.node || post.active_since != kNever) return;
   const auto frame = std::ranges::find(lane.fresh, entry.data, &Heard::data);
   const bool plain = !again && std::ranges::count(lane.fresh, entry.data, &Heard::data) == 1 &&
-                     lane.fresh.end() - frame <= vehicle::kMaxWaitingReadings;
+                     lane.fresh.end() - frame <= context_->vehicle.waiting_readings(mapping);
   if (frame != lane.fresh.end()) lane.fresh.erase(lane.fresh.begin(), frame + 1);
   if (!plain || lane.fresh.empty()) excuse(lane);
   if (lane.owed_since != kNever) lane.owed_since = std::max(lane.owed_since, lane.fresh.front().at);
@@ -173,7 +173,9 @@ void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping,
   const auto is_newer = [&](const Heard& one) {
     return one.data == heard.data && one.at > crossed->second.at;
   };
-  if (std::ranges::none_of(lane.fresh, is_newer)) {
+  // Nobody can tell equal frames apart, so it may stand for one that has not crossed.
+  if (std::ranges::none_of(lane.fresh, is_newer) &&
+      std::ranges::count(sent_[mapping.stream], heard.data) == 0) {
     blame(post, Promise::agreement, "reading-repeated", at,
           fmt::format("submitted a reading of {} that was no newer than one already delivered", name));
   }

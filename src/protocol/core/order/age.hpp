@@ -43,6 +43,7 @@ class Age : Planned {
     return standstills_.may_have_wrapped(plan_, stream, moved_at, at) ||
            repeaters_.may_have_wrapped(plan_, standstills_, stream, moved_at, at);
   }
+  [[nodiscard]] bool babbles(NodeId node, Nanos at) const { return repeaters_.babbles(plan_, node, at); }
   // Every node then doubts old stamps anyway, so their senders need not warn.
   [[nodiscard]] bool follows_standstill(Nanos moved_at, Nanos at) const {
     return standstills_.is_recent(plan_, moved_at, at);
