@@ -8,6 +8,6 @@
 
 **Fix.** The core already follows each member's run of void frames. `Stack::babbles` shows that, and the standby counts no silence while the other gateway babbles.
 
-**Cost.** One more call in the stack's interface. A standby with unheard commands wakes four times in each `removal_ms`.
+**Cost.** One more call in the stack's interface, with which a sensor's flash is 71,559 bytes. Its budget went from 71,500 to 71,600. A standby with unheard commands wakes four times in each `removal_ms`.
 
 **Test.** `test_the_commands_of_a_babble_are_inherited`.
