@@ -14,7 +14,7 @@
 #include "record/history_parser.hpp"
 #include "record/reader.hpp"
 #include "report/report.hpp"
-#include "store/disk_marks.hpp"
+#include "store/stored_verdict.hpp"
 #include "trace/heard_summary.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -123,26 +123,17 @@ class CheckCommand final : public Command {
 
   int check_run(const record::RunInfo& info, std::optional<record::Reader>& reader,
                 std::istream* lines) const {
-    const record::Position log_from = reader ? store::log_start(directory_, info.vehicle) : 0;
-    std::optional<record::Position> retained_earlier;
-    if (reader && info.vehicle.hardware.disk_retention && !reader->extent().finished) {
-      retained_earlier = log_from;
-      reader.emplace(directory_);  // so that it reaches at least as far as the disks did
-    }
-    verify::Checker checker(info, log_from);
-    if (history_.empty()) {
-      reader->replay(checker);
-    } else {
+    const auto parse = [&](record::Observer& checker) {
       const bool killed = reader && !reader->extent().finished;
       std::vector<record::Part> parts = reader ? reader->parts() : std::vector<record::Part>();
       for (record::Part& part : parts) part.program_failures.clear();  // which are no part of a history
       record::parse_history(*lines, history_.string(), info.vehicle, checker, !killed, parts);
-    }
-    verify::RecoveredLog log = reader ? store::gathered_log(directory_, info) : verify::RecoveredLog{};
-    log.retained_earlier = retained_earlier;
-    verify::Verdict verdict = checker.finish(log);
-    if (history_.empty()) verdict.dropped = reader->gaps();
-    return tell(info, verdict);
+    };
+    if (history_.empty()) return tell(info, store::stored_verdict(directory_, *reader));
+    if (reader) return tell(info, store::stored_verdict(directory_, *reader, parse));
+    verify::Checker checker(info);
+    parse(checker);
+    return tell(info, checker.finish({}));
   }
 
   [[nodiscard]] int check_flatsat(const record::RunInfo& info) const {

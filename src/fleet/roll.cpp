@@ -11,8 +11,8 @@
 #include "sim/console.hpp"
 #include "store/disk_marks.hpp"
 #include "store/earlier_runs.hpp"
+#include "store/stored_verdict.hpp"
 #include "vehicle/input_error.hpp"
-#include "verify/checker.hpp"
 #include "verify/reported.hpp"
 #include "verify/summary.hpp"
 
@@ -172,13 +172,9 @@ Line line_from_folder(std::uint64_t item, const fs::path& folder) {
 Line judged_line(std::uint64_t item, const fs::path& folder) try {
   Line line = line_from_folder(item, folder);
   if (line.state != State::no_result || line.failed() || !store::holds_run(folder)) return line;
-  const record::RunInfo info = record::Reader(folder).info();
-  const record::Position log_from = store::log_start(folder, info.vehicle);
-  verify::Checker checker(info, log_from);
-  record::Reader(folder).replay(checker);
-  verify::RecoveredLog log = store::gathered_log(folder, info);
-  if (info.vehicle.hardware.disk_retention) log.retained_earlier = log_from;  // it may still be running
-  line = finished_line(item, Json::parse(verify::summary_json(info, checker.finish(log))));
+  record::Reader reader(folder);
+  const verify::Verdict verdict = store::stored_verdict(folder, reader);
+  line = finished_line(item, Json::parse(verify::summary_json(reader.info(), verdict)));
   line.state = State::no_result;
   return line;
 } catch (const std::runtime_error&) {

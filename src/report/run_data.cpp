@@ -6,7 +6,7 @@
 #include "report/explanation.hpp"
 #include "report/incidents.hpp"
 #include "report/plotter.hpp"
-#include "store/disk_marks.hpp"
+#include "store/stored_verdict.hpp"
 #include "vehicle/input_error.hpp"
 #include "verify/checker.hpp"
 #include "verify/summary.hpp"
@@ -172,9 +172,13 @@ CheckedRun::CheckedRun(const std::filesystem::path& directory, const Wishes& wis
     : folder(directory), reader(directory) {
   // For a window of a long run, the verdict is taken from the newest checkpoint, and the disks are not read.
   const bool quick = (wishes.from > Nanos{0} || wishes.to < kNever) && reader.extent().volume > 0;
-  verify::Checker checker(reader.info(), quick ? 0 : store::log_start(directory, reader.info().vehicle));
-  reader.replay(checker, {.from = quick ? reader.checkpoint_before(kNever) : kLongAgo});
-  verdict = checker.finish(quick ? verify::RecoveredLog{} : store::gathered_log(directory, reader.info()));
+  if (!quick) {
+    verdict = store::stored_verdict(directory, reader);
+    return;
+  }
+  verify::Checker checker(reader.info());
+  reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
+  verdict = checker.finish({});
   verdict.dropped = reader.gaps();
 }
 
