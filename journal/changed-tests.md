@@ -641,3 +641,9 @@ The lead developer, a model, made neither of the first two changes.
 | --- | --- |
 | `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Not read yet. |
 | The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | Not read yet. |
+## With the veto after a failed frame, and the end of a long era
+
+| change | ruling |
+| --- | --- |
+| `VetoSweep.AMisreadingIsStillDeliveredIfItsSendersNextFrameFails` is now `…ASenderWhoseNextFrameFailsStillVetoesInFull`, with the same seeds, and must pass | Not read yet. |
+| `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears` wrote onto three disks a state that they can no longer reach. Four tests now run an era to the end of its block, and one repeats the old, blank and stale disks after it. | Not read yet. |

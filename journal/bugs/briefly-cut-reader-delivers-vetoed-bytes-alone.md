@@ -20,8 +20,10 @@ A carry made the same mistake. A majority's vouches spoke for a frame even again
 | The savings below, on 800 fresh vehicles. | 4 of 6,762 |
 | Only a vouch that matches shows that its computer has kept the log. One of those savings had counted any. | 2 of those 4 |
 
-**Still open.** In those two, the returning reader destroys a later frame of the sender's. The sender then cannot tell how many of its frames were kept, and sends no complete veto. That is our reading of their frames, and no cure was tried.
-To try: let it send that frame again before its veto, or name in the veto the frame that it is unsure of.
+**The last two.** In those, the returning reader destroys a later frame of the sender's. The sender then cannot tell how many of its frames were kept, and sends no complete veto.
+It now counts that frame in a complete veto, as if it had gone. A reader that has kept it then matches, and one that has not lacks one frame of one stream, which the two sums already allow for. So no field was added.
+Sending the frame again first cannot work: data ranks below the vetoes, and readers take it as a sign that none is waiting. A sender that is unsure of two different frames still sends no complete veto.
+The cost is up to two more vetoes from a node that returns from a cut with a frame on offer. The test is `VetoSweep.ASenderWhoseNextFrameFailsStillVetoesInFull`.
 
 **Cost.** As first built, 15 more of 7,000 campaign runs failed, by their deadlines. These savings left none of them: releases fill the vetoes' time, every computer answers a request for a second round, a timer that ends in the middle of a frame waits for that frame,
 a muster is no silence, and vouches that were sent after a silence count as its second round.

@@ -65,3 +65,24 @@ A design that ordered such a message only at its second frame would miss that me
 **With a reader that misses the objection, a design exists, and was not adopted.** That reader hears a whole round and then an idle bus, as it does without faults. So every round would need a frame after it, or a second round.
 On Kestrel-9 a second round is 11% of a bus that is 82% full, and 0.4 ms of each attitude message. It would remove only cuts that begin within a round, about 0.3 ms, and leave the sender's faults within a beat, 2.5 ms.
 The expected failures are `VetoSweep.AMisreadingIsStillDeliveredIfItsSenderStopsAtOnce` and `VetoSweep.AMisreadingIsStillDeliveredByAReaderThatMissesTheObjection`.
+
+## A reader that misses the objection: four designs, built
+
+The paragraph above is true of three computers. With four or more, the objection goes before the last vouch, so a reader that misses it sees a gap *inside* the round.
+We cut one misreader off from the objection's start, on about 110 misreadings of Kestrel-9 and 145 of `six-nodes` for each length. The table has the share that was delivered.
+
+| design | Kestrel-9, cuts of 60 to 270 µs | of 0.3 to 4 ms | `six-nodes`, any cut | cost |
+| --- | --- | --- | --- | --- |
+| None | 37% | 12% | 86% | |
+| Every round is treated as disputed, and so is followed by a frame. | 0 | 8% | 15% | Load rises from 79% to 81%, and on `six-nodes` from 73% to 78%. The adversary makes attitude take 2.41 ms within Kestrel-9's proof, for 1.41. |
+| A round with a gap or an error as long as an objection is disputed. | 0 | 0 | 69% | Nothing without faults. But a lost vouch looks the same, and the adversary makes attitude take 3.26 ms within the proof. |
+| The objection enters the log and is sent twice, so that the last vouch is loaded again and covers it. | 18% | 12% | 86% | 47 bits in each dispute. A reader's own vouch still completes its round. |
+| **A computer that is cut off in a round takes it for disputed.** | 37% | **0** | 77% | A second round after such a cut. |
+
+The first two break the 2 ms deadline under the faults that Kestrel-9 is proved for, even with every node awake (`--eager`). A leaner form of the second would only wait for one veto, but that wait is 345 µs, and the proof has 247 to spare.
+The third halves a window of a quarter of a millisecond, does nothing for three computers, and lengthens disputes that already cost Kestrel-9 deadlines after brief cuts. `experiments/veto` has those three.
+
+The last is in the product. Long cuts were delivered only by a computer, which came back and added its own vouch to two that had since been vetoed. Three unacknowledged attempts tell it of the cut, and no run within a proof has those.
+Taking one attempt as enough left 18% of the short cuts, but one flipped bit can cause that. Of 1,500 campaign seeds from 71000000, the same 19 fail with this and the complete veto after a failed frame, with 710 restarts for 711.
+
+**Test.** `VetoSweep.AComputerThatIsCutOffForAWholeDisputeDeliversNothing`. Three computers, and cuts under 300 bit times, stay open.

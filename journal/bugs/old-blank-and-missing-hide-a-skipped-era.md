@@ -60,5 +60,14 @@ That argument does not carry over to nine computers with f = 4. Call a founding 
 so the limits allow it at most m − 1 blank and m − 1 missing. So (0, 4) can be hidden from (1, 3), (2, 2) and (3, 1), and (1, 3) from (2, 2), and there is no circle. A design exists: blocks within blocks, one level for each step.
 With 256 calls at each level, a founding of the last sort takes 256² × 9 numbers, and a vehicle could have 14 of them. It needs the wider era numbers of [a new disk format](rebooting-computer-uses-up-the-eras.md), and was not built.
 
-The long era is now the expected failure `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears`. The arithmetic of the blocks holds for it too: four unchanged disks choose one position, and three computers can use up all below it.
-So a design must either stop those three or let positions go back. Stopping is the better, and is not built: a running era would have to learn that four disks have synced a block before it enters the next.
+The arithmetic of the blocks holds for the long era too: four unchanged disks choose one position, and three computers can use up all below it.
+So a design must either stop those three or let positions go back. Stopping is the better.
+
+**Fix.** A voter records a number in the next block only once it has seen a wide quorum in this one (`group/growth.hpp`). Otherwise it gives its log up 4,096 entries before the block ends, and the founding that follows waits for a fourth computer as any does.
+A disk counts if its computer is in the view, has not lately said that it fails, and no computer was admitted in the last 4,096 entries. No frame and no stored format changes.
+
+**Rejected.** Announcements would be firmer proof, but a fourth disk takes its own back once three have spoken. Ending every era at its block's end needs no proof, but would restart a healthy group every seven years.
+
+**Cost.** Three of five computers stop at the end of their block. What a voter has seen is not stored, so after a reboot it needs the fourth again. A disk whose syncs hang without failing still counts.
+
+**Tests.** `LongEra.*`. The old expected failure aged three disks by hand, which no cure that stops the era can pass. These run an era into the end of its block.
