@@ -61,11 +61,9 @@ def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_ou
     assert play(name)["promises"]["membership"]["verdict"] == "held"
 
 
-@pytest.mark.known_failure("about one seed in seven restarts the group")
 def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
     summary = play("flickering-buses")
-    with known_breach():
-        assert summary["group_restarts"] == 0
+    assert summary["group_restarts"] == 0
 
 
 def test_computers_wait_for_each_other_to_stand_while_the_buses_keep_dying(simulate):
