@@ -20,4 +20,4 @@ a new rule of safety, and was not built without its model. In three (92004380, 9
 which may be only because frames have moved.
 
 **Buses that flicker.** A tester killed both buses for 0.6 of every 1.6 ms, beside a babbler. Every node had been excluded within 70 ms, and after 240 the group restarted. The trace was
-read, but shows no single cause, and no fix was tried. `test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing` passes by chance.
+read, but shows no single cause, and no fix was tried. `test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing` passes by chance, and `test_buses_that_keep_dying_restart_nothing_on_any_seed` is the expected failure.

@@ -66,6 +66,14 @@ def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
     assert summary["group_restarts"] == 0
 
 
+@pytest.mark.known_failure("about one seed in seven restarts the group")
+def test_buses_that_keep_dying_restart_nothing_on_any_seed(simulate):
+    for seed in range(1, 61):
+        summary = simulate(*files_of("flickering-buses"), "--seed", seed, judged=False)
+        with known_breach():
+            assert summary["group_restarts"] == 0
+
+
 def test_computers_wait_for_each_other_to_stand_while_the_buses_keep_dying(simulate):
     runs = [simulate(*files_of("flickering-buses"), "--seed", seed, judged=False) for seed in range(1, 31)]
     assert sum(run["marks"]["carry"] > 0 for run in runs) > 20
