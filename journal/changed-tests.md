@@ -648,3 +648,4 @@ The lead developer, a model, made neither of the first two changes.
 | `VetoSweep.AMisreadingIsStillDeliveredIfItsSendersNextFrameFails` is now `…ASenderWhoseNextFrameFailsStillVetoesInFull`, with the same seeds, and must pass | Not read yet. |
 | `test_buses_that_die_every_two_ms…` and `test_brief_cuts_of_two_computers…` are no longer expected to fail, and `test_a_second_of_log…` is under its ceiling. Nothing was aimed at them: the vetoes after a cut have moved their frames. | Not read yet. |
 | `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears` wrote onto three disks a state that they can no longer reach. Four tests now run an era to the end of its block, and one repeats the old, blank and stale disks after it. | Not read yet. |
+| A sensor's flash may be 72,600 bytes, for 71,600. The fixes to the veto took it to 72,343. | Not read yet. |

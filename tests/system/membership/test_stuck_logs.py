@@ -66,7 +66,11 @@ def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
     assert summary["group_restarts"] == 0
 
 
-@pytest.mark.known_failure("about one seed in seven restarts the group")
+@pytest.mark.known_failure(
+    "about one seed in seven restarts the group",
+    "order/needless-restart",
+    "no_silent_failure/needless-unknown",
+)
 def test_buses_that_keep_dying_restart_nothing_on_any_seed(simulate):
     for seed in range(1, 61):
         summary = simulate(*files_of("flickering-buses"), "--seed", seed, judged=False)
