@@ -571,7 +571,7 @@ The seventh, `case.slow-restart` with `case.disk-refill-48`, asked for nothing: 
 
 ### The tools' tests
 
-The developer (a model) of the fixes made these changes. They have had no second reader.
+The developer (a model) of the fixes made these changes. The [last reading](#a-second-reading-of-the-last-fixes) rules on them.
 
 | test | change |
 | --- | --- |
@@ -581,7 +581,7 @@ The developer (a model) of the fixes made these changes. They have had no second
 
 ### When gateways began to claim segments
 
-The developer of the gateways (a model) made these changes. They have had no second reader.
+The developer of the gateways (a model) made these changes. The [last reading](#a-second-reading-of-the-last-fixes) rules on them.
 
 | test | change |
 | --- | --- |
@@ -626,26 +626,109 @@ The lead developer, a model, made neither of the first two changes.
 | --- | --- |
 | `test_a_computer_that_always_dies_as_it_records…` | As strict in its aim. The eras used still may not grow with time, and now have an upper limit too. |
 | Paced seed 20753 may lose 170 messages, where it had lost 130 | Gentler. It is a known loss that has grown, and is to be brought back under its old size. |
-| Two of the checker's waits for a gateway's takeover were later lengthened by a class's deadline | Not read yet. |
+| Two of the checker's waits for a gateway's takeover were later lengthened by a class's deadline | [Gentler, and narrowed](#a-second-reading-of-the-last-fixes). |
 
 ### Changed with the fix for distant files on a pool
 
 | change | ruling |
 | --- | --- |
-| `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Not read yet. |
-| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". | Not read yet. |
+| `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Stricter. |
+| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". | As strict. Each old message is still required, and one more. |
 
 ### Changed with the fixes of a gateway's takeover
 
 | change | ruling |
 | --- | --- |
-| `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Not read yet. |
-| The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | Not read yet. |
+| `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Stricter. The old disks are one of its three cases. |
+| The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | As strict for what is delivered. Equal frames cannot be told apart, and their count is still held to the device's. |
+
 ## With the veto after a failed frame, and the end of a long era
 
 | change | ruling |
 | --- | --- |
-| `VetoSweep.AMisreadingIsStillDeliveredIfItsSendersNextFrameFails` is now `…ASenderWhoseNextFrameFailsStillVetoesInFull`, with the same seeds, and must pass | Not read yet. |
-| `test_buses_that_die_every_two_ms…` and `test_brief_cuts_of_two_computers…` are no longer expected to fail, and `test_a_second_of_log…` is under its ceiling. Nothing was aimed at them: the vetoes after a cut have moved their frames. | Not read yet. |
-| `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears` wrote onto three disks a state that they can no longer reach. Four tests now run an era to the end of its block, and one repeats the old, blank and stale disks after it. | Not read yet. |
-| A sensor's flash may be 72,600 bytes, for 71,600. The fixes to the veto took it to 72,343. | Not read yet. |
+| `VetoSweep.AMisreadingIsStillDeliveredIfItsSendersNextFrameFails` is now `…ASenderWhoseNextFrameFailsStillVetoesInFull`, with the same seeds, and must pass | Stricter. |
+| `test_buses_that_die_every_two_ms…` and `test_brief_cuts_of_two_computers…` are no longer expected to fail, and `test_a_second_of_log…` is under its ceiling. Nothing was aimed at them: the vetoes after a cut have moved their frames. | Stricter. `test_buses_that_keep_dying_restart_nothing_on_any_seed` still shows the first one's bug. |
+| `LongEra.IsStillHiddenIfTwoDisksWereAwayForYears` wrote onto three disks a state that they can no longer reach. Four tests now run an era to the end of its block, and one repeats the old, blank and stale disks after it. | Stricter. The old state was forged, and the new tests reach theirs by running. They also require its cost: such an era stops until a fourth disk returns. |
+| A sensor's flash may be 72,600 bytes, for 71,600. The fixes to the veto took it to 72,343. | Gentler. It is a cost. |
+
+## A second reading of the last fixes
+
+The reader is a model that made none of the changes that it rules on. It read the diffs of `tests/`, `src/verify/` and `src/analysis/` from 0ca75c54 to 7265c755, leaving out files and tests that were only added.
+From f356a0b0 to 0ca75c54, which had been read twice, it read most of the system tests' changed assertions again, and found nothing new. It ran only what is marked "Run".
+
+### The tools
+
+| change | ruling |
+| --- | --- |
+| `test_the_history_shows_what_was_fetched` | Stricter. An expected failure became a test that forges an entry and requires the verdict, with a control. |
+| `test_unrelated_clocks…`, `Crosswise.ManyChoices…` | Stricter. The old inputs remain, and the second has a case that must still fail. The checker tries more readings, as the promises ask. |
+| `test_its_submits_keep_their_deadline`, `test_a_surge_costs_a_very_jittery…` | Stricter. The inputs are the same, and must now pass. |
+| `NO_BUS` in `test_after_the_end.py` | Stricter. The wrong state must now be found, where it could go uncompared. `NO_SOCKET` keeps the old assertion. |
+| [The removal bound](bugs/removal-bound-counts-the-removed-nodes-veto.md) | Sound for the removed node. Run: no search came within 2 ms of it. |
+
+### The gateways
+
+The promises say nothing of gateways, so these are held against [their page](../docs/devices.md).
+
+| change | ruling |
+| --- | --- |
+| Two waits that grew by a class's deadline | **Gentler, and [narrowed](bugs/checker-lets-every-gateway-wait-for-a-deadline.md).** Every vehicle got a time that only some need. Run: 600 seeds of the gateways' sweep give the same four failures before and after. |
+| A gateway may submit a frame that is not its newest; a standby may claim | Stricter on the whole. Every frame of a device that keeps its pace is now owed, in order, and a claim that is too early or too late fails. |
+| Readings may wait after a claim, or while a command cannot be written | **Gentler,** and more than the product needs: two and four removal times, for a half and two. The second wait is also granted on a segment that is only busy. Neither excuses a lost reading. |
+| A killed gateway's controller may send one command | Right for a kill from outside. A scripted crash gets it needlessly, but a command that arrives twice still fails. |
+| `test_a_command_that_the_standby_missed…` runs unjudged | As strict. Its mark lets only `command-repeated` fail, and the assertion is the same. `test_the_checker_sees_an_heir_write_a_command_that_it_had_missed` requires that verdict. |
+| `test_a_fault_silences_a_device_until_its_remedy` | As strict. The two old cases required the bug. |
+| The two tests of doubled readings on a flatsat | As strict in their assertions, and ten hand-overs must still happen. **Gentler in aim:** the heir no longer stalls as it takes over. Only simulated runs now show that. |
+| Three marks of `test_hand_over.py` | Stricter. Its tests of a return show less, and `test_backlogs.py` has the hand-overs. |
+| A sensor's flash | Gentler. It is a cost. |
+| A `leave` that 0.6.0 recorded on a flatsat may be taken for a stop, which has no row above | **Gentler,** for old records only, which cannot tell the two apart. A true leaver that died within 1.5 s passes there. |
+
+### The core and the refill
+
+| change | ruling |
+| --- | --- |
+| The two tests of `VetoSweep` | Stricter. Both now require that over five vetoes were sent. A misreading that draws none could show nothing of either. |
+| `test_a_leaver_does_not_keep_a_failed_sensor…` | **Gentler, restored.** Its mark had forbidden every other breach, and it stayed unjudged when the mark went. Run: it passes judged. |
+| Seed 564 of `test_every_rejoin_is_in_time_while…` | As strict as in 0.6.0. Run: all four seeds keep every promise. |
+| `test_brief_cuts_of_two_computers…`, `test_buses_that_die_every_two_ms…`, `case.starved-clock`, seed 5 of `test_the_choice_stands…` | **Gentler: four regressions,** which no promise excuses. Each keeps its input and its assertion as an expected failure, so only the product can restore them. The first two have since passed again, by their timing. |
+| `questions-starve-the-refill`, `swaps-new-disk-keeps-losing-its-links` | **Gentler: raised ceilings,** unexcused. The old ones stand as expected failures. |
+| Paced seed 20753 | **Gentler,** and unexcused: 170 lost messages for 130. Its plan changed with `paced.py`, so the two figures are not of one run. That it loses none stands as an expected failure. |
+| `paced.py` | As strict. A swap moves only if it would have done nothing, which used to fail the test. |
+| `test_a_computer_that_always_dies_as_it_records…` | This reading agrees with the lead developer's. |
+| `harsh.stalled-leaders-9`, the refill's six marks, `…refills_in_time-4` | Stricter. |
+| `OnlyOneOfTwoBusyGroups…` lost its mark | Stricter, but by chance, and **it had measured another bug than it named:** [the groups take turns](bugs/two-plans-take-turns-on-stock-adapters.md). That is an expected failure now. |
+| `stander-dies-while-it-is-probed` | As strict for the promises. Run: none of 40 seeds restarts, so the product no longer needs that path here, as the corpus's rule asks. |
+| The log's bench | As strict, and truer to a controller. |
+| `test_computers_wait_for_each_other_to_stand…`, which is new | It judged no promise in 30 runs. It now requires Agreement and Durability. |
+| `MisreadCosts.AFrameThatIsReadAsTheVeryNext…`, `test_so_does_one_that_starts_before…`, `test_a_disk_that_was_put_back_while…`, which have no rows above | Stricter: they must pass. |
+
+### Older rows that had no ruling
+
+| change | ruling |
+| --- | --- |
+| The pins of campaign seeds 109 and 156 and of `stalled-leaders-4`, and the excess of seed 140 | Gentler when they were made, and all since gone. |
+| `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound` | As they stand, each requires its exact breaches or refusal. Their earlier forms were not read. |
+| The outside checker's `leave-time` | Gentler, and right: a leaver reports `excluded` only after its outcomes, whose times are judged elsewhere. |
+
+### The audit's other 15 rows
+
+[The audit of 0.6.0](#the-audit-of-060) has rulings on its 14 changes to undo, both excuses and the seven tests that had lost their aim. These are the rows that it called fine.
+
+| rows | ruling |
+| --- | --- |
+| The wrapped stamps, the heirs, `restart-past-a-limit`, the misreadings that pause their sender, Kestrel-9's proof and the rinse without a guardian | This reader read their commits' changed assertions, and agrees with the audit and with [the rulings above](#after-the-veto-and-the-new-refill). |
+| Two mutants that a unit test must catch, in place of an attack | As strict for the product. **Gentler for the attacks** `eras` and `disks`, which need no longer find them. |
+| The corpus, `known_failure`, the vehicle without musters, the burst of 76, the swap at 1.2 s, the peak of 40, the 560 µs, the last holder and three pins | Each has a ruling above, by a reader who did not make it. They were not read a third time. |
+| `reading-too-soon` after a gateway's fault; `scarce`, `garbled` and the other new excuses | The first is on the gateways' page, now with its length. The promises have each of the others. |
+
+A ruling is not a cure. Of the audit's changes to undo, these still stand: the tenth that every ceiling gained, the three losses past the limit of "at the last moment, as a sensor flaps" and both `slow-start` inputs,
+the turns of `slow-restart`, six of the seven ceilings that rose further, the excess of `swaps-new-disk-flaps-slowly`, the unpinned refusals of slow swaps, and the 7,000 instructions.
+
+### This reader's own changes
+
+They have had no second reader. Apart from new tests and the two rows above that say so, there are two.
+
+| test | change |
+| --- | --- |
+| `OnlyOneOfTwoBusyGroups…` | Its run is now a function, which the new expected failure shares. The 40 runs and the limit of five removal times are the same. The looser limit of six went, since five implies it. |
+| `test_merge_refuses_a_shard_of_new_vehicles…` | Likewise. |

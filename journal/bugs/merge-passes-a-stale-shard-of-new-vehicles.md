@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `test_merge_refuses_a_shard_of_new_vehicles_that_is_behind`.
+**Test.** `test_merge_refuses_a_shard_of_new_vehicles_that_is_behind`. `test_merge_refuses_new_vehicles_that_are_one_resume_behind` is expected to fail.

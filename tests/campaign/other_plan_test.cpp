@@ -155,40 +155,51 @@ TEST(OtherPlan, OneOfTwoGroupsThatBeganApartEndsOnceTheCutIsMended) {
 }
 
 // Each plan has three computers and a sensor, which all send. One may have further nodes, and so other beats.
-TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
-  const auto plan = [](NodeSet computers, int nodes, std::string_view hardware) {
+// Returns how many removal times after 870 ms, when the cut is over, both groups still had a vouch to come.
+double both_run_after_a_cut(const char* hardware, int seed, std::chrono::seconds duration) {
+  SCOPED_TRACE(fmt::format("{}, {}", hardware, seed));
+  const auto plan = [&](NodeSet computers, int nodes) {
     std::string text = to_toml(some_nodes(computers, hardware, nodes));
     for (int node = 0; node < 8; ++node)
       text += fmt::format(
           "[[stream]]\nname = 's{0}'\nsender = 'n{0}'\nclass = 'control'\nbytes = 8\nperiod_ms = 40\n", node);
     return vehicle::parse_vehicle(text);
   };
-  int late = 0;
-  for (const char* hardware : {"guardian = false", "adapter = 'stock', reaction_us = 1000"}) {
-    for (int seed = 1; seed <= 20; ++seed) {
-      const int nodes = 8 + seed % 3;
-      sim::Job job;
-      job.vehicle = plan(0x77, nodes, hardware);
-      std::string faults = fmt::format(
-          "{{kind = 'split', bus = 'both', side = ['n0', 'n1', 'n2', 'n3'], at_ms = 10, for_ms = {}}}",
-          800 + 1.7 * seed);
-      for (int node = 4; node < nodes; ++node)
-        faults += fmt::format(
-            ", {{kind = 'crash', node = 'n{}', at_power_on = true, restart_after_ms = 500}}", node);
-      job.scenario = vehicle::parse_scenario(
-          fmt::format("duration_s = 2\nseed = {}\nfault = [{}]", seed, faults), job.vehicle);
-      const Mixed mixed(plan(0x70, nodes, hardware), plan(0x07, 8, hardware), 0x0F);
-      auto last = last_vouches(job, mixed);
-      const Nanos one = std::max({last[0], last[1], last[2]});
-      const Nanos other = std::max({last[4], last[5], last[6]});
-      EXPECT_GT(std::min(one, other), 790ms) << "they did not both begin: " << hardware << ", " << seed;
-      const Nanos next_banner = 870ms + 5 * job.vehicle.bound.removal;
-      late += std::min(one, other) < next_banner ? 0 : 1;
-      EXPECT_LT(std::min(one, other), next_banner + job.vehicle.bound.removal) << hardware << ", " << seed;
-      EXPECT_GT(std::max(one, other), 1950ms) << hardware << ", " << seed;
-    }
+  const int nodes = 8 + seed % 3;
+  sim::Job job;
+  job.vehicle = plan(0x77, nodes);
+  std::string faults = fmt::format(
+      "{{kind = 'split', bus = 'both', side = ['n0', 'n1', 'n2', 'n3'], at_ms = 10, for_ms = {}}}",
+      800 + 1.7 * ((seed - 1) % 20 + 1));
+  for (int node = 4; node < nodes; ++node)
+    faults +=
+        fmt::format(", {{kind = 'crash', node = 'n{}', at_power_on = true, restart_after_ms = 500}}", node);
+  job.scenario = vehicle::parse_scenario(
+      fmt::format("duration_s = {}\nseed = {}\nfault = [{}]", duration.count(), seed, faults), job.vehicle);
+  const Mixed mixed(plan(0x70, nodes), plan(0x07, 8), 0x0F);
+  auto last = last_vouches(job, mixed);
+  const Nanos one = std::max({last[0], last[1], last[2]});
+  const Nanos other = std::max({last[4], last[5], last[6]});
+  EXPECT_GT(std::min(one, other), 790ms) << "they did not both begin";
+  EXPECT_GT(std::max(one, other), duration - 50ms);
+  return Seconds(std::min(one, other) - 870ms) / job.vehicle.bound.removal;
+}
+
+constexpr const char* kStock = "adapter = 'stock', reaction_us = 1000";
+
+// By the next banner.
+TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
+  for (const char* hardware : {"guardian = false", kStock}) {
+    for (int seed = 1; seed <= 20; ++seed)
+      EXPECT_LT(both_run_after_a_cut(hardware, seed, 2s), 5) << hardware << ", " << seed;
   }
-  EXPECT_EQ(late, 0);
+}
+
+// A known failure, on about one seed in seven. The group that has ended begins again, which ends the other.
+TEST(OtherPlan, TwoGroupsOnStockAdaptersStillTakeTurns) {
+  double longest = 0;
+  for (int seed = 21; seed < 500 && longest < 5; ++seed) longest = both_run_after_a_cut(kStock, seed, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 5), "longest");
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.

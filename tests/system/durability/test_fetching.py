@@ -6,6 +6,7 @@ import tomllib
 
 import cases
 import pytest
+from known import known_breach
 from runs import json_lines
 from stored import forge_entry
 
@@ -113,6 +114,15 @@ def test_a_replay_across_a_restart_is_provisional_while_a_computer_is_missing(fe
     answer, log = fetch("replay(0, end)", 1, power_cycle(200), crash("c", 206))
     assert answer["entries"] == before(log, answer["end"])
     assert answer["provisional"] == len(before(log, 1 << 30))
+
+
+@pytest.mark.known_failure("only the missing computer could say that it has nothing more of the last era")
+def test_a_replay_becomes_final_although_a_computer_never_returns(fetch):
+    into_the_second_era = "replay(0, (end >> 30 << 30) + 9)"
+    answer, log = fetch(into_the_second_era, 6, power_cycle(200), crash("c", 206), ask_ms=4500)
+    assert answer["entries"] == before(log, (answer["end"] >> 30 << 30) + 9)
+    with known_breach():
+        assert answer["provisional"] is None
 
 
 def test_a_replay_is_provisional_from_what_was_not_yet_ordered(fetch):

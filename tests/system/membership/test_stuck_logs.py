@@ -80,6 +80,9 @@ def test_buses_that_keep_dying_restart_nothing_on_any_seed(simulate):
 
 def test_computers_wait_for_each_other_to_stand_while_the_buses_keep_dying(simulate):
     runs = [simulate(*files_of("flickering-buses"), "--seed", seed, judged=False) for seed in range(1, 31)]
+    assert all(
+        run["promises"][one]["verdict"] == "held" for run in runs for one in ("agreement", "durability")
+    )
     assert sum(run["marks"]["carry"] > 0 for run in runs) > 20
     assert sum(run["group_restarts"] for run in runs) < 10
 

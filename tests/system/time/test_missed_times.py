@@ -110,3 +110,18 @@ def test_brief_cuts_of_one_computer_cost_no_deadline_with_slow_software(simulate
     vehicle.write_text(six.replace("[classes]", "[hardware]\nreaction_us = 50\n[classes]"))
     cuts = fault("link_down", 50, node="fc-b", every_ms=61.137, for_ms=0.15)
     assert simulate(vehicle, write_scenario(tmp_path, 20, cuts))["exclusions"] > 10
+
+
+@pytest.mark.known_failure(
+    "it refuses an overdue message before it knows that it is out", "timeliness/refused"
+)
+def test_a_computer_refuses_nothing_between_a_brief_cut_and_its_exclusion(simulate, tmp_path):
+    streams = stream("fast", "c1", 1), stream("other", "c2", 5, "slow")
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["sensor"], *streams)
+    vehicle.write_text(vehicle.read_text().replace("control = 10", "control = 3"))
+    for step in range(100):
+        cut = fault("link_down", 50 + 0.37 * (step % 20), node="c1", bus="both", for_ms=3 + 0.011 * step)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.12, cut, seed=step), judged=False)
+        assert summary["exclusions"] > 0
+        with known_breach():
+            assert summary["violations"] == 0

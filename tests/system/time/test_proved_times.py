@@ -229,6 +229,13 @@ def test_no_proof_rests_on_the_statistics_of_stuff_bits(analyze, root):
         assert not any("standard deviations" in line for line in proof["assumptions"])
 
 
+@pytest.mark.known_failure("nothing bounds how much a returning computer must fetch")
+def test_a_proof_counts_what_a_returning_computer_fetches(analyze, root):
+    proof = analyze((root / "vehicles/six-nodes.toml").read_text(), "--proof")
+    with known_breach():
+        assert not any("is not counted" in line for line in proof["assumptions"])
+
+
 def test_a_carry_takes_no_longer_than_the_analysis_counts(analyze, fly, history_of, tmp_path):
     text = "[bound]\nomissions = 0\ncrashes = 1\n[classes]\ncontrol = 14\nbulk = 2000\n"
     text += nodes(*(f"n{n}" for n in range(30)))
@@ -356,6 +363,19 @@ def test_no_search_beats_an_urgent_bound_without_a_spare_computer(
     text += '[[node]]\nname = "valve"\n' + stream("rate", "imu", "urgent", 2.5, size, offset_ms=0)
     (tmp_path / "vehicle.toml").write_text(text + stream("state", "imu", "control", 4.1, burst=8))
     search = "--faults", "crashes", "--class", "urgent", "--climbs", 6, "--steps", 300, "--jobs", 1
+    result = kestrel("adversary", tmp_path / "vehicle.toml", *search, status=None)
+    found, analysed = map(float, re.search(r"([\d.]+) us found, ([\d.]+) us", result.stdout).groups())
+    assert analysed / 2 < found <= analysed
+
+
+@pytest.mark.parametrize("computers", [3, 5])
+def test_no_search_beats_a_removal_bound_in_the_model_all(kestrel, tmp_path, computers):
+    text = f"bound = {{crashes = {computers // 2}, omissions = 0}}\nclasses = {{control = 50}}\n"
+    text += "".join(f'[[node]]\nname = "fc-{n}"\nrole = "computer"\n' for n in range(computers))
+    for name in "imu", "sun":
+        text += f'[[node]]\nname = "{name}"\n' + stream(f"{name}.value", name, "control", 10, offset_ms=0)
+    (tmp_path / "vehicle.toml").write_text(text)
+    search = "--removal", "--climbs", 3, "--steps", 100, "--jobs", 1
     result = kestrel("adversary", tmp_path / "vehicle.toml", *search, status=None)
     found, analysed = map(float, re.search(r"([\d.]+) us found, ([\d.]+) us", result.stdout).groups())
     assert analysed / 2 < found <= analysed

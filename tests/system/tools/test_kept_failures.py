@@ -7,6 +7,7 @@ import signal
 import sys
 
 import pytest
+from known import known_breach
 from junitparser import JUnitXml
 from running import Running, await_under_way, eventually
 from runs import summary_of
@@ -41,8 +42,8 @@ def test_status_shows_a_failure_after_its_bus_has_died_and_in_a_resume(
     assert shown == [True] * 4
 
 
-@pytest.mark.parametrize("shards, status", [("1211", 2), ("2111", 2), ("1212", 0), ("2121", 0), ("1221", 0)])
-def test_merge_refuses_a_shard_of_new_vehicles_that_is_behind(kestrel, root, tmp_path, shards, status):
+def merge_after_resumes(kestrel, root, tmp_path, shards):
+    """Only the first of two shards has flown before."""
     fleet = (
         "fleet",
         root / "vehicles/nodes-3.toml",
@@ -55,7 +56,20 @@ def test_merge_refuses_a_shard_of_new_vehicles_that_is_behind(kestrel, root, tmp
     kestrel(*fleet, 1)
     for shard in shards:
         kestrel(*fleet, 2, "--resume", "--shard", f"{shard}/2")
-    kestrel("merge", tmp_path / "out", status=status)
+    return kestrel("merge", tmp_path / "out", status=None).returncode
+
+
+@pytest.mark.parametrize("shards, status", [("1211", 2), ("2111", 2), ("1212", 0), ("2121", 0), ("1221", 0)])
+def test_merge_refuses_a_shard_of_new_vehicles_that_is_behind(kestrel, root, tmp_path, shards, status):
+    assert merge_after_resumes(kestrel, root, tmp_path, shards) == status
+
+
+@pytest.mark.known_failure("a new vehicle cannot tell whether the others have flown its first part already")
+@pytest.mark.parametrize("shards", ["121", "112"])
+def test_merge_refuses_new_vehicles_that_are_one_resume_behind(kestrel, root, tmp_path, shards):
+    status = merge_after_resumes(kestrel, root, tmp_path, shards)
+    with known_breach():
+        assert status == 2
 
 
 @pytest.mark.parametrize("edited, status", [("unused.py", 0), ("law.py", 2), ("gains/__init__.py", 2)])
