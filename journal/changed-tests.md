@@ -641,6 +641,7 @@ The lead developer, a model, made neither of the first two changes.
 | --- | --- |
 | `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Stricter. The old disks are one of its three cases. |
 | The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | As strict for what is delivered. Equal frames cannot be told apart, and their count is still held to the device's. |
+| The checker's wait for a claim has the reading's deadline again, if the vehicle's streams together can fill the bus for `removal_ms`. | Not read yet. |
 
 ## With the veto after a failed frame, and the end of a long era
 

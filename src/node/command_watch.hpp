@@ -42,7 +42,8 @@ class CommandWatch {
   }
   // Commands are written in order, so those before it will not be, and those after it have not been. Of
   // several with these bytes, one that is overdue may have been written unheard.
-  void hear_command(const can::Frame& frame, Nanos arrived) {
+  // But if the other gateway `was_away`, it is making them up.
+  void hear_command(const can::Frame& frame, Nanos arrived, bool was_away) {
     const std::span<DeviceCommand> all = unheard_.all();
     auto found = std::ranges::find_if(
         all, [&](const DeviceCommand& one) { return one.frame == frame && one.position >= overdue_before_; });
@@ -54,8 +55,7 @@ class CommandWatch {
     }
     if (std::ranges::count(all, frame, &DeviceCommand::frame) == 1) {
       trust_all();
-    } else if (found->doubted || found->beyond_cut ||
-               (found->position < idled_before_ && found->given < arrived - removal_ / 2)) {
+    } else if (found->doubted || found->beyond_cut || (!was_away && seems_missed(*found, arrived))) {
       doubt_twins(found - all.begin());
     }
     if (arrears_ == Arrears::begun) arrears_ = Arrears::written_since;
@@ -95,7 +95,9 @@ class CommandWatch {
     for (DeviceCommand& one : unheard_.all())
       one.beyond_cut |= one.position < before && stream.is_carried_by(one.frame);
   }
-  void rule_out_cut() {
+  // Unless a command from before then went unheard too.
+  void rule_out_cut(Nanos since) {
+    if (!unheard_.all().empty() && unheard_.all()[0].given < since) return;
     for (DeviceCommand& one : unheard_.all()) one.beyond_cut = false;
   }
   // When the other gateway was last heard to write.
@@ -105,7 +107,7 @@ class CommandWatch {
   // The other gateway has written none of them.
   void trust_all() {
     for (DeviceCommand& one : unheard_.all()) one.doubted = false;
-    rule_out_cut();
+    rule_out_cut(kLongAgo);
     trust_silence();
   }
   // A babbler writes nothing and yet stays in the view, which explains any silence. Returns when to look
@@ -140,6 +142,11 @@ class CommandWatch {
 
   void doubt_until(Nanos at) {
     for (DeviceCommand& one : unheard_.all()) one.doubted |= one.given <= at;
+  }
+  // It has long gone unheard on an idle segment, and a frame comes just when a later command is due.
+  [[nodiscard]] bool seems_missed(const DeviceCommand& command, Nanos arrived) const {
+    return command.position < idled_before_ && command.given < arrived - removal_ / 2 &&
+           arrived <= occupied_until_ + quiet_;
   }
   // That one may have been written unheard. The frame is then a later one's, up to the first that is not as
   // suspect.

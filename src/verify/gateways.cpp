@@ -45,14 +45,18 @@ void Gateways::blame(const Post& post, Promise promise, const char* check, Nanos
   });
 }
 
-// Until its deadline, if either gateway sends other messages that are as urgent.
+// Until its deadline, if either gateway sends other messages that are as urgent. Likewise if the vehicle's
+// messages together can fill the channel for as long as a claim takes, since that time does not count.
 Nanos Gateways::may_queue(const Post& post, StreamId reading, Nanos at) const {
   const vehicle::Vehicle& vehicle = context_->vehicle_at(at);
   const vehicle::Segment& segment = segment_of(post);
+  Nanos filled{};
   for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) {
     const vehicle::Mapping* mapping = segment.mapping_of(vehicle.original(id++));
-    if ((mapping == nullptr || mapping->command) && segment.station_of(stream.sender) &&
-        stream.class_index <= vehicle.streams[reading].class_index)
+    filled += stream.burst * (stream.bytes / 8 + 1) * can::worst_bits(8, true) * vehicle.bit_time();
+    if (filled > vehicle.bound.removal ||
+        ((mapping == nullptr || mapping->command) && segment.station_of(stream.sender) &&
+         stream.class_index <= vehicle.streams[reading].class_index))
       return vehicle.deadline(vehicle.streams[reading]);
   }
   return {};

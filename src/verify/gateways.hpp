@@ -139,7 +139,7 @@ class Gateways {
 
   void take(const record::Event& event);
   void take(const record::Delivery& delivery);
-  // How long a reading of that stream can wait in a healthy gateway while the channel has room.
+  // How long a reading of that stream can wait in a healthy gateway.
   [[nodiscard]] Nanos may_queue(const Post& post, StreamId reading, Nanos at) const;
   void follow_wait(Post& post, Nanos now) const;
   void pass_time(Nanos now);

@@ -119,6 +119,64 @@ def test_the_commands_of_a_babble_are_inherited(fly, period):
         assert set_points(history) == list(range(len(delivered(history, "torque"))))
 
 
+def test_steps_that_a_returning_link_makes_up_are_counted_at_the_claim(fly):
+    nodes, streams, shared = NODES.replace("1_000_000", "125_000"), f"{SPEED}period_ms = 10, offset_ms = 5", 0
+    for step in range(16):
+        away = cut("gw-a", 100, for_ms=25 + step / 4)
+        history = fly(f"{streams}}}, {{{STEPS}period_ms = 3", away, duration_s=0.2, nodes=nodes)
+        written = frames(history, "201", "wheel")
+        assert len(written) == len(delivered(history, "torque"))
+        shared += len({line["sent_by"][0] for line in written if line["t"] > 120_000}) == 2
+    assert shared
+
+
+@pytest.mark.parametrize("deadline", [800, 4000])
+def test_a_gateway_on_a_stock_adapter_is_not_claimed_from_after_a_jam(fly, deadline):
+    nodes = 'hardware = {adapter = "stock", reaction_us = 500}' + NODES.replace(
+        "control = 10", f"urgent = 80, control = {deadline}"
+    ).replace('["gw-a", "gw-b"]', '["fc-b", "fc-c"]')
+    streams = f"{SPEED}period_ms = 40}}, {{{TORQUE.replace('control', 'urgent')}period_ms = 160"
+    for length in 60, 200, 380:
+        babble = f'kind = "babble", node = "gw-a", own_frames = true, at_ms = 400, for_ms = {length}'
+        history = fly(streams, babble, duration_s=2, nodes=nodes)
+        assert not any("via" in line for line in history)
+        assert_all_crossed(history)
+
+
+@pytest.mark.parametrize("kind", ["leave", "crash"])
+def test_a_mended_cut_doubles_no_command_although_the_active_gateway_goes(fly, kind):
+    streams = f"{SPEED}period_ms = 10, offset_ms = 1}}, {{{TORQUE.replace('wheel', 'valve')}period_ms = 5"
+    split = 'kind = "split", segment = "wheels", side = ["gw-a", "valve"], at_ms = 100, for_ms = 25'
+    for at in range(103, 125, 4):
+        history = fly(streams, split, fault(kind, "gw-a", at), duration_s=0.25, nodes=WITH_VALVE)
+        got = frames(history, "201", "valve")
+        assert any(line["heard_by"] == ["valve"] for line in got) and got[-1]["sent_by"] == ["gw-b"]
+        assert len(set(data(got))) == len(got)
+
+
+def fly_beside_a_burst(fly, reading, **more):
+    nodes = NODES.replace("control = 10", "control = 10, bulk = 800, slow = 4000")
+    dump = 'name = "dump", sender = "fc-c", class = "bulk", bytes = 256, burst = 32, '
+    dump += "period_ms = 2000, offset_ms = 500"
+    stream = f"{SPEED.replace('control', reading)}period_ms = 100, offset_ms = 10}}, {{{dump}"
+    history = fly(stream, cut("gw-a", 450), duration_s=1.5, nodes=nodes, **more)
+    assert_all_crossed(history)
+    return next(line["t"] for line in delivered(history, "speed") if "via" in line)
+
+
+def test_the_checker_demands_no_claim_while_a_third_node_fills_the_bus(fly):
+    assert fly_beside_a_burst(fly, "slow") > 600_000
+
+
+@pytest.mark.known_failure(
+    "only an idle bus shows that a gateway has no reading", "no_silent_failure/reading-lost"
+)
+def test_a_burst_of_a_slower_class_does_not_put_a_claim_off(fly):
+    claimed_at = fly_beside_a_burst(fly, "control", judged=False)
+    with known_breach():
+        assert claimed_at < 560_000
+
+
 def test_the_checker_demands_no_claim_while_a_reading_waits_behind_a_burst(fly):
     nodes = "hardware = {tx_mailboxes = 1, reaction_us = 190}" + NODES.replace(
         "control = 10", "own = 800, control = 4000"
@@ -155,3 +213,21 @@ def test_a_gateway_that_returns_under_native_doubles_no_reading(kestrel, history
     got, sent = fly_native(kestrel, history_of, tmp_path, restart_after_ms=300)
     with known_breach():
         assert got == sent
+
+
+@pytest.mark.known_failure("the checker believes a gateway that says that it has stalled")
+def test_a_stall_in_which_a_gateway_went_on_working_excuses_no_lost_reading(fly, checks_failed_by):
+    history = fly(
+        f"{SPEED}period_ms = 5000, offset_ms = 50, min_gap_ms = 5}}, {{{TORQUE}period_ms = 10", duration_s=0.4
+    )
+    history.append(
+        frames(history, "181")[0] | {"t": 100_000, "frame": "181#" + "00" * 8, "heard_by": ["gw-a"]}
+    )
+    assert checks_failed_by(history) == {"reading-lost"}
+    # As a flatsat records it, although the gateway wrote each command of that time at once.
+    history.append(
+        {"ev": "fault", "t": 99_000, "kind": "pause", "node": "gw-a", "segment": "wheels", "until": 900_000}
+    )
+    failed = checks_failed_by(history, status=None)
+    with known_breach():
+        assert failed

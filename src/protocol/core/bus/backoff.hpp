@@ -39,6 +39,9 @@ class Backoff : Planned {
     return std::max(stream.deadline - needed, Nanos{0}) / kPausesInSpareTime;
   }
 
+  // For a gateway, whose standby takes an idle bus to show that it has no reading.
+  void keep_short() { short_ = true; }
+
   void hear(const can::Event& event) {
     // An error is no sign of a crowd.
     if (event.kind > can::EventKind::sent) waits_from_ = std::max(waits_from_, event.at);
@@ -52,7 +55,8 @@ class Backoff : Planned {
     if (id == kNoStream) return kLongAgo;
     const StreamPlan& stream = plan_.streams[id];
     if (!std::exchange(has_begun_, true)) pause(now, first_pause(stream.sender));
-    return now < until_ ? std::min(until_, from_ + longest_pause(stream)) : kLongAgo;
+    if (now >= until_) return kLongAgo;
+    return std::min({until_, from_ + longest_pause(stream), short_ ? from_ + plan_.timing.beat : kNever});
   }
 
  private:
@@ -71,6 +75,7 @@ class Backoff : Planned {
   Nanos from_ = kLongAgo;  // the last pause
   Nanos until_ = kLongAgo;
   bool has_begun_ = false;  // to send data, since it last had nothing to send
+  bool short_ = false;
 };
 
 }  // namespace kestrel::protocol::core
