@@ -1,5 +1,6 @@
 """What a takeover must neither lose nor double: equal frames, a long backlog, and waiting commands."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,42 @@ def test_a_standby_that_joined_and_stalled_passes_on_no_equal_frame_twice(fly):
         history = fly(stream, *faults, fault("crash", "gw-a", 400), duration_s=0.6)
         assert_taken_over(history)
         assert_all_crossed(history)
+
+
+@pytest.mark.parametrize("pace", ["period_ms = 38, min_gap_ms = 5", "period_ms = 500"])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_retransmission_that_only_the_standby_hears_twice_is_passed_on_once(fly, pace, crashes):
+    error = 'kind = "last_bit", segment = "wheels", rejected_by = ["gw-a"], at_ms = 99.9'
+    faults = [error] + [fault("crash", "gw-a", 110)] * crashes
+    history = fly(
+        f"{SPEED}{pace}, offset_ms = {100 % int(pace.split()[2].rstrip(','))}", *faults, duration_s=0.7
+    )
+    heard = data(frames(history, "181", "gw-b"))
+    assert len(heard) == len(set(heard)) + 1
+    assert_all_crossed(history)
+    assert any("via" in line for line in history) == crashes
+
+
+def test_an_equal_frame_that_the_active_gateway_missed_causes_no_claim(fly):
+    for missed in 102, 104, 106:
+        stream = f"{PULSES}period_ms = 4, offset_ms = {missed % 4}"
+        history = fly(stream, cut("gw-a", missed - 1, for_ms=2), fault("crash", "wheel", 120), duration_s=0.3)
+        assert any(line["heard_by"] == ["gw-b"] for line in frames(history, "181"))
+        assert not any("via" in line for line in history)
+
+
+@pytest.mark.known_failure(
+    "a standby takes a surplus that has lasted for 500 ms for a frame that was skipped"
+)
+def test_equal_frames_that_outpace_a_delivery_are_counted_at_a_late_takeover(fly):
+    nodes = re.sub(r'  {name = "fc-[bc]".*\n', "", PATIENT).replace("crashes = 1", "crashes = 0")
+    nodes, lost = nodes.replace("1_000_000", "500_000").replace("node = [", 'node = [{name = "cam"},'), []
+    for step in range(6):
+        crash = fault("crash", "gw-a", 1500 + 0.4 * step)
+        history = fly(PULSES + "period_ms = 0.5", crash, duration_s=1.8, nodes=nodes)
+        lost.append(len(frames(history, "181")) - len(delivered(history, "speed", "fc-a")))
+    with known_breach():
+        assert not any(lost)
 
 
 @pytest.mark.parametrize("deadline", [30, 100, 300])
