@@ -727,9 +727,10 @@ the turns of `slow-restart`, six of the seven ceilings that rose further, the ex
 
 ### This reader's own changes
 
-They have had no second reader. Apart from new tests and the two rows above that say so, there are two.
+They have had no second reader. Apart from new tests and the two rows above that say so, there are these.
 
 | test | change |
 | --- | --- |
 | `OnlyOneOfTwoBusyGroups…` | Its run is now a function, which the new expected failure shares. The 40 runs and the limit of five removal times are the same. The looser limit of six went, since five implies it. |
 | `test_merge_refuses_a_shard_of_new_vehicles…` | Likewise. |
+| Both checkers' `refused` | **Gentler** for [a leaver that a fault has put out](bugs/leaver-that-a-cut-has-put-out-is-blamed-for-refusals.md), by the clauses on leaving and on the 20 ms after a fault. |

@@ -3,6 +3,8 @@
 #include <optional>
 #include <random>
 
+#include "disk/segment.hpp"
+
 namespace kestrel::disk {
 namespace {
 
@@ -30,7 +32,7 @@ void wipe(Medium& medium) {
   for (const SegmentId segment : medium.segments()) medium.remove(segment);
 }
 
-// The log only grows, so every prefix of it is a state that it once had.
+// The log only grows, so every prefix of it is a state that it once had. Less than a block is nothing.
 void roll_back(Medium& medium, std::uint64_t seed) {
   std::mt19937_64 random(seed);
   const auto cut = draw_byte(medium, random);
@@ -39,6 +41,7 @@ void roll_back(Medium& medium, std::uint64_t seed) {
     if (segment > cut->segment) medium.remove(segment);
   }
   medium.truncate(cut->segment, cut->offset);
+  if (medium.segments().size() == 1 && scan(medium, cut->segment).blocks_end == 0) wipe(medium);
 }
 
 void flip_byte(Medium& medium, std::uint64_t seed) {

@@ -37,6 +37,10 @@ def check_outcome_times(history: History, standing: Standing) -> None:
     for message in history.messages.values():
         catching_up = health.catching_up[message.node]
         shutting_down = message.t in health.leaving[message.node] and message.told == message.t
+        # A leaver that a fault has put out gives its outcomes before it says so.
+        put_out = all(message.told in spans[message.node] for spans in (health.leaving, health.removable))
+        if put_out and message.outcomes and message.outcomes[0].get("reason") == "excluded":
+            continue
         if message.outcome == "refuse" and not shutting_down:
             # What happens after the message was due explains nothing, unless it had no deadline.
             due = NEVER if catching_up.touches(message.t, message.deadline) else message.deadline

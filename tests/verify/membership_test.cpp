@@ -192,6 +192,8 @@ TEST_F(Membership, ALeaverRefusesNewMessagesAtOnce) {
   EXPECT_THAT(breaches(), IsEmpty());
   events.back().at += 1ns;
   EXPECT_THAT(breaches(), ElementsAre("membership/leave-refusal", "timeliness/refused"));
+  events.back().reason = Refusal::excluded;
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-refusal", "timeliness/refused")) << "it had no fault";
   events.back().at -= 1ns;
   wait(10ms);
   send(kRate);
