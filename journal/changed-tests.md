@@ -725,6 +725,19 @@ The promises say nothing of gateways, so these are held against [their page](../
 A ruling is not a cure. Of the audit's changes to undo, these still stand: the tenth that every ceiling gained, the three losses past the limit of "at the last moment, as a sensor flaps" and both `slow-start` inputs,
 the turns of `slow-restart`, six of the seven ceilings that rose further, the excess of `swaps-new-disk-flaps-slowly`, the unpinned refusals of slow swaps, and the 7,000 instructions.
 
+### What 0.6.0 admitted of its verdicts and proofs
+
+Run: all 20 of the testers' inputs on verdicts, proofs and tools pass. The numbers are those of [that release's list](pool-rows-and-leads.md).
+
+| rows | state |
+| --- | --- |
+| K17, K37, K73 | Fixed, K37 for every known input. |
+| K18 | **Partly.** Fetches are judged, and a babbler's removal has no promised time. What disks dropped just before a kill, `fetch_latest` and a flatsat's fetches are not judged. |
+| K19 | **Partly.** Bus-offs are recorded. The checker still does not always notice that steady errors are beyond the bound. |
+| K35 | **Partly.** A shard that is exactly one resume behind still passes. That had no known issue or test, and now has both. |
+| K20, K21, K39 | **Open,** each with expected failures. |
+| K38 | **Neither fixed nor ruled out.** No run beats a bound for it. Of what the analysis leaves out, only the returning computer's fetch has an expected failure, and that reads the proof's stated assumptions. |
+
 ### This reader's own changes
 
 They have had no second reader. Apart from new tests and the two rows above that say so, there are these.
