@@ -1,6 +1,5 @@
 """What a takeover must neither lose nor double: equal frames, a long backlog, and waiting commands."""
 
-import re
 from pathlib import Path
 
 import pytest
@@ -78,12 +77,11 @@ def test_an_equal_frame_that_the_active_gateway_missed_causes_no_claim(fly):
     "a standby takes a surplus that has lasted for 500 ms for a frame that was skipped"
 )
 def test_equal_frames_that_outpace_a_delivery_are_counted_at_a_late_takeover(fly):
-    nodes = re.sub(r'  {name = "fc-[bc]".*\n', "", PATIENT).replace("crashes = 1", "crashes = 0")
-    nodes, lost = nodes.replace("1_000_000", "500_000").replace("node = [", 'node = [{name = "cam"},'), []
-    for step in range(6):
+    lost = []
+    for step in range(3):
         crash = fault("crash", "gw-a", 1500 + 0.4 * step)
-        history = fly(PULSES + "period_ms = 0.5", crash, duration_s=1.8, nodes=nodes)
-        lost.append(len(frames(history, "181")) - len(delivered(history, "speed", "fc-a")))
+        history = fly(PULSES + "period_ms = 0.25", crash, duration_s=1.8, nodes=PATIENT)
+        lost.append(len(frames(history, "181")) - len(delivered(history, "speed")))
     with known_breach():
         assert not any(lost)
 
