@@ -38,13 +38,28 @@ If the standby missed no delivered reading, it sees just what it sees at a plain
 **Devices that send nothing,** such as those that only answer commands. The standby then has no reading to claim with, and it cannot tell the other's dead link from its own. To write on suspicion would double commands after one fault of the standby's link.
 The active gateway knows that its writes fail, but has no stream to say so. A hidden stream for each gateway would do. It changes the plan and the proofs of every such vehicle, gives programs messages that they do not know, and needs a place among the streams of stored and resumed runs. I did not build it.
 
+I tried the suspicion, as `SUSPECT` in `experiments/gateway-cuts.patch`: the standby takes over once a command has gone unheard for `removal_ms`. Of 80 commands, a cut of 500 ms at the active gateway then lost 3 where it had lost 40.
+But 25 were doubled. A cut of 30 ms at the standby, which had cost nothing, doubled 44, since nothing tells the other gateway to stop. So the hand-over needs a place in the agreed order, and the hidden stream is still the only design that I know.
+
 **A cut that ends before the claim.** The active gateway passes on a newer frame first, and an older one may not follow. It could wait after each silence, but that would delay every reading of a device that sends on change.
+
+I tried that as `HOLD` in the same patch: the active gateway yields when a stream is half a period overdue. Cuts of 5 to 20 ms then lost no reading, where they had lost one or two.
+But a device that only skipped a frame had its readings 24 ms late, where they had taken 1 ms, and those of its other stream are held too. A device that sends on change would cause that with no fault.
+That is beyond the analysis's bound, and the checker would need a new allowance, so it is not in the product. It would suit a stream that is declared never to skip.
+
+**A bus-off on the segment** loses readings in the same way, since the controller hears nothing until it has recovered: 34 of 120 runs with three bus-offs each. In one of them five commands were lost too. The likely cause is that the mute gateway's next reading made the standby doubt them.
+
+**A burst of a slower class** puts a claim off, since only an idle bus counts as room. A slower frame that wins the bus could count as well. But a late reading goes at another rank, and a mistake there would double readings, so I left it.
+
+An excluded gateway was once seen to write a command. I had no input for that, and no sweep showed it again.
 
 ## Sweeps
 
 With one fault at a time, `experiments/gateway_sweep.py` found nothing doubled or reordered in 300 runs. Two lost one reading with the same bytes as the last delivered one, which a standby cannot tell from that one.
 Of 600 runs with several faults at once, one doubled a command from a stalled controller. About half lost something, as when no gateway could serve, and those losses were not traced one by one. 3,000 campaign seeds on `pair.toml` broke no gateway's check. All of these ran before the fixes of the tester's finds.
 
+The sweep now counts a frame once if a link failed as it ended, which had looked like a loss, and `--alike` gives every frame the same bytes. After the fixes for equal frames, leavers and babblers, 600 runs with several faults doubled only that one command.
+
 ## Cost
 
-A gateway needs about 600 bytes for each stream of its segments, where it needed about 130. Readings are older for a while after a takeover. A claim and the wait after it take about twice `removal_ms`, and on stock adapters that outlasts the default timeout of commands.
+A gateway needs about 600 bytes for each stream of its segments, where it needed about 130, and 16 for each frame of a backlog of over 32. Readings are older for a while after a takeover. A claim and the wait after it take about twice `removal_ms`, and on stock adapters that outlasts the default timeout of commands.
