@@ -5,7 +5,7 @@ module roll_call #(
 ) (
     input clock, reset, dominant,
     input sample,  // this tick ends a bit time
-    input says_caller, says_seat, says_central, says_lost, says_needs, says_prefers,
+    input says_caller, says_seat, says_central, says_lost, says_needs, says_firm, says_prefers,
     output answers, was_dominant, flag_long, stuck, in_slots, signed_for, majority,
     output reg central,
     output reg [5:0] slot,
@@ -37,8 +37,8 @@ module roll_call #(
   assign signed_for = slot >= FIRST_SEAT && called;
   assign majority = called && seats > COMPUTERS / 2;
   assign answers = (at_sign && says_caller) || (at_seat && says_seat && called && slot == FIRST_SEAT + SEAT)
-                || (at_central && says_central) || (at_lost && called && says_lost) || (at_need && says_needs)
-                || (at_prefer && says_prefers);
+                || (at_central && says_central) || (at_lost && called && (says_lost || says_firm))
+                || (at_need && says_needs) || (at_prefer && says_prefers);
 
   wire [4:0] next_run = dominant ? run + !stuck : 0;
   assign next_stuck = next_run == STUCK_BITS;

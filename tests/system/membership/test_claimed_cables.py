@@ -1,4 +1,4 @@
-"""The gates' choice between two crosswise cables stands, whoever restarts on them."""
+"""Of two crosswise cables, the gates keep none for a computer that is out of the group, and their choice stands."""
 
 import pytest
 from sketches import crash, fault, stream, write_scenario, write_vehicle
@@ -13,3 +13,39 @@ def test_the_choice_stands_if_a_computer_starts_on_a_crosswise_cable(simulate, h
         summary = simulate(vehicle, write_scenario(tmp_path, 0.7, reboot, *cuts, seed=seed))
         assert summary["max_removal_us"] > 0
         assert all(line["t"] < 350_000 for line in history_of(tmp_path / "run", "--event", "excluded"))
+
+
+def test_a_computer_that_starts_on_the_preferred_cable_costs_nobody_its_membership(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["n0", "n1"], stream("s", "n0", 5))
+    cuts = fault("link_down", 40, node="c0", bus="b"), fault("link_down", 45, node="c1", bus="a")
+    for seed in range(1, 17):
+        reboot = crash("c0", 10, restart_after_ms=40 + 2.74 * seed)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.3, reboot, *cuts, seed=seed))
+        assert summary["max_removal_us"] > 0 and summary["exclusions"] == 0
+
+
+@pytest.fixture
+def cut_crosswise(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, ["c1", "c2", "c3"], ["s"])
+
+    def sweep(failure, its_bus, for_ms):
+        for seed in range(1, 9):
+            cuts = [
+                fault("link_down", 70 + seed * step, node=node, bus=bus, for_ms=for_ms)
+                for node, bus, step in [("c1", "ab".replace(its_bus, ""), 0.137), ("s", its_bus, 0.31)]
+            ]
+            yield simulate(vehicle, write_scenario(tmp_path, 0.5, failure, *cuts, seed=seed))
+
+    return sweep
+
+
+@pytest.mark.parametrize("its_bus", "ab")
+def test_a_computer_with_the_wrong_plan_takes_no_cable_from_a_member(cut_crosswise, its_bus):
+    for summary in cut_crosswise(fault("wrong_plan", 10, node="c1", for_ms=250), its_bus, 100):
+        assert summary["max_removal_us"] > 0 and summary["exclusions"] == 0
+
+
+@pytest.mark.parametrize("its_bus", "ab")
+def test_the_choice_stands_if_a_computer_starts_on_one_of_two_crosswise_cables(cut_crosswise, its_bus):
+    for summary in cut_crosswise(crash("c1", 10, restart_after_ms=80), its_bus, 350):
+        assert summary["promises"]["recovery"]["verdict"] == "held"

@@ -209,8 +209,9 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
       Inputs inputs{last_tick, sends[node], present, dominant, dice.one_in(100)};
       if (SLOTS > 0 && dice.one_in(75)) inputs.arms = !dice.one_in(4);
       const BusSet trusted = model.trusted(now);
-      const Gates::Reading reading = last_tick ? model.clock(sends[node], driven[node], dominant, now)
-                                               : Gates::Reading{model.tick(sends[node], dominant, now)};
+      const Gates::Reading reading =
+          last_tick ? model.clock(sends[node], driven[node], dominant, now, present || node != kTested)
+                    : Gates::Reading{model.tick(sends[node], dominant, now)};
       const bool keep = reading.verdict == Verdict::keep;
       if (keep && inputs.covers) model.cover_restart();
       if (inputs.arms) model.muster().arm(*inputs.arms);

@@ -31,8 +31,8 @@ class Stall : Planned {
   // What a computer that has a vote knows besides.
   struct Voter {
     Nanos in_vain_since = kNever;  // its vouch has made no majority, and another stands or has another log
-    Nanos last_burst = kLongAgo;
-    bool beats_pass = false;  // since the last jam, and no vouch differs
+    Nanos last_burst = kLongAgo;   // of errors or of vetoes
+    bool beats_pass = false;       // since the last jam, and no vouch differs
   };
   // And one that stands.
   struct Stander {

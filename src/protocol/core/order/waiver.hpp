@@ -19,6 +19,8 @@ class Waiver {
     in_a_row_ = event.at < std::exchange(heard_at_, event.at) + timing.confirm ? in_a_row_ + 1 : 1;
     vetoes_ = {print_of(event.frame), vetoes_[0]};
   }
+  // The last veto, if so many came in a row that they have held a round up.
+  [[nodiscard]] Nanos held_up_until() const { return in_a_row_ >= kVetoesToAWaiver ? heard_at_ : kLongAgo; }
   // After that, at one computer that has a vote. A veto from where its own log is confirmed may be against
   // another log, which could yet get a majority.
   void answer(const Context& context, const Chain& chain, const can::Frame& veto,

@@ -1,0 +1,30 @@
+"""One cut of both cables leaves much of Kestrel-9 on the minority's side, and all those nodes then veto."""
+
+import pytest
+from known import known_breach
+from sketches import fault, write_scenario
+
+MINORITY = """fc-b thruster-7 thruster-11 sun-4 thruster-4 thermal-3 gnss-1 radio-2 payload-3 thruster-6 wheel-3 gnss-2
+    power-3 payload-1 thruster-2""".split()
+HALF = """fc-a fc-c dh-b star-1 gnss-2 thruster-8 sun-3 imu-c power-2 imu-b thruster-3 gnss-1 thruster-7 payload-3
+    thruster-10 sun-1 mag-2 payload-2 star-2 thruster-6 power-3 thruster-9 mag-1""".split()
+
+
+def test_a_mended_split_excludes_nobody_on_the_majoritys_side(simulate, history_of, root, tmp_path):
+    for beat in range(14):
+        split = fault("split", 53.069 + 2.5 * beat, side=MINORITY, for_ms=7.5433)
+        scenario = write_scenario(tmp_path, 0.13, split, seed=7200376)
+        simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
+        excluded = {line["node"] for line in history_of(tmp_path / "run", "--event", "excluded")}
+        assert excluded and excluded <= set(MINORITY)
+
+
+@pytest.mark.known_failure("its goodbye waits for a snapshot", "membership/correct-removed")
+def test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse(simulate, root, tmp_path):
+    for step in range(60):
+        split = fault("split", 29.73 + 2.5 * (step % 10), side=HALF, for_ms=0.2)
+        scenario = write_scenario(tmp_path, 0.13, split, seed=7200264 + step // 10)
+        summary = simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
+        assert summary["exclusions"] > 0
+        with known_breach():
+            assert summary["promises"]["membership"]["breaches"] == 0
