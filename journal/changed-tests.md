@@ -747,3 +747,9 @@ They have had no second reader. Apart from new tests and the two rows above that
 | `OnlyOneOfTwoBusyGroups…` | Its run is now a function, which the new expected failure shares. The 40 runs and the limit of five removal times are the same. The looser limit of six went, since five implies it. |
 | `test_merge_refuses_a_shard_of_new_vehicles…` | Likewise. |
 | Both checkers' `refused` | **Gentler** for [a leaver that a fault has put out](bugs/leaver-that-a-cut-has-put-out-is-blamed-for-refusals.md), by the clauses on leaving and on the 20 ms after a fault. |
+
+## With the choice of cables
+
+| change | ruling |
+| --- | --- |
+| `wrong-plan-claims-a-cable`, `case.mute-needs-a` and `run.the_choice_stands…` are no longer expected to fail. `test_a_node_that_cannot_send…` must pass on ten seeds. | Not read yet. |

@@ -20,9 +20,9 @@ Renewing after any idle stretch gave 56, for a counter and four times the roll c
 
 **Still open.** Cable a is kept for a node that needs it, although that node is bus-off or has another plan. Until it tries to send, nothing tells it from a healthy one, so no
 choice is right for faults that begin together. Later the gates could prefer b. A node cannot simply stop asking for its cable, since it would then never be heard again, so that takes
-further slots in the roll call and a count of its own failures. It was designed and not built.
+further slots in the roll call and a count of its own failures. That is [built](wrong-plan-claims-a-cable.md) for computers.
 
-**Tests.** `test_outsiders_do_not_upset_the_choice_between_two_cut_cables`, and the expected failure `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
+**Tests.** `test_outsiders_do_not_upset_the_choice_between_two_cut_cables`, and `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
 
 **The protocol's side.** While one computer stood, a burst too short to count as a jam made another's vouch seem in vain, and it stood and was excluded (seed 92005637). That time now starts again after a burst.
 The input is `tests/corpus/membership/burst-beside-a-stand`.

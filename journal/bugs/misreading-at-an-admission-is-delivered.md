@@ -12,6 +12,8 @@ A node that has rebooted or lost its log, and is still in the view, does not: it
 
 The tester also saw a node disown a frame in vain, because it had missed frames before and sealed that veto with a digest that nobody had. The veto is now sealed with the frame's stream and contents.
 
+By reading, it found that the sender of a waiver, or of a data frame that is void in its own log, did not object if that frame was misread. Any frame of its own now makes a node object. That was never reproduced, and has no test.
+
 **Cost.** None without a misreading. A babbler's repeat of such a veto could match a later frame with the same contents, and restart the group, until its sender has rinsed.
 
 **Tests.** `VetoSweep.AJoinerDisownsWhatIsReadAsItsOwn`, `first-view-is-read-as-a-part` and `disowner-has-missed-frames`.

@@ -14,5 +14,6 @@ had used its 138 a second that way too. The follower now gives the caller time, 
 **Still open.** Each founding takes one number for each computer, of 2²³, and so does a call whose caller dies. Three computers that restart ten times a second use them up in three days.
 Positions must fit the 53 bits of a JSON number, and an era has 2³⁰ of them. Fifteen years of such restarts are 2³² eras, so each could have only 2²¹ positions before it took the next number.
 That would also lift the limit on [restarts without two of five computers](old-blank-and-missing-hide-a-skipped-era.md) 500-fold. It was not tried: the stored logs, their closings and the refill all take a position's era from its high bits, so it needs a new disk format.
+No thriftier numbering will do in place of that: fifteen years of such restarts are 4.7 × 10⁹ eras, and even one number for each is 560 times as many as there are.
 
 **Tests.** `test_a_computer_that_always_dies_as_it_records_a_call_uses_up_no_eras`, and the expected failure `test_era_numbers_last_for_a_mission_of_restarts`.

@@ -1,4 +1,4 @@
-"""Of two crosswise cables, the gates keep none for a computer that is out of the group, and their choice stands."""
+"""Of two crosswise cables, the gates keep none for an absent computer, and their choice stands."""
 
 import pytest
 from sketches import crash, fault, stream, write_scenario, write_vehicle

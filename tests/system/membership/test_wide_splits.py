@@ -4,10 +4,10 @@ import pytest
 from known import known_breach
 from sketches import fault, write_scenario
 
-MINORITY = """fc-b thruster-7 thruster-11 sun-4 thruster-4 thermal-3 gnss-1 radio-2 payload-3 thruster-6 wheel-3 gnss-2
-    power-3 payload-1 thruster-2""".split()
-HALF = """fc-a fc-c dh-b star-1 gnss-2 thruster-8 sun-3 imu-c power-2 imu-b thruster-3 gnss-1 thruster-7 payload-3
-    thruster-10 sun-1 mag-2 payload-2 star-2 thruster-6 power-3 thruster-9 mag-1""".split()
+MINORITY = """fc-b thruster-7 thruster-11 sun-4 thruster-4 thermal-3 gnss-1 radio-2 payload-3 thruster-6
+    wheel-3 gnss-2 power-3 payload-1 thruster-2""".split()
+HALF = """fc-a fc-c dh-b star-1 gnss-2 thruster-8 sun-3 imu-c power-2 imu-b thruster-3 gnss-1 thruster-7
+    payload-3 thruster-10 sun-1 mag-2 payload-2 star-2 thruster-6 power-3 thruster-9 mag-1""".split()
 
 
 def test_a_mended_split_excludes_nobody_on_the_majoritys_side(simulate, history_of, root, tmp_path):
