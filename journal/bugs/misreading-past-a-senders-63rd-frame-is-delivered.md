@@ -6,10 +6,13 @@
 
 **Cause.** A veto has six bits for its number of frames, and covered only the first 63.
 
-**Fix.** It covers all of them. From 48 on it gives their number modulo 16, and a reader takes the nearest to what it has heard from that sender, void frames included.
+**Fix.** It covers all of them. From 48 on it gives their number modulo 16, and its seal holds the rest, which a reader finds by trial.
+
+**Wrong first form.** A reader took the number that was nearest to what it had heard. A tester (a model) broke that both ways within ten minutes: nine missed frames restarted the group
+(brief-split-in-a-long-burst-restarts-the-group), and eight void repeats got wrong bytes delivered (repeats-in-a-long-round-hide-a-misreading).
 
 **Rejected.** Holding a sender's data at 63 frames would put a round into the burst, which the proofs do not count. Three more bits would have to come out of the hash.
 
-**Cost.** A reader that has missed over eight of a sender's 48 or more frames in one round takes the wrong number. It may then give its log up without need, but delivers nothing wrong.
+**Cost.** A veto of 48 frames or more has 30 chances to fit a log that it is not for, where any other has one in 65,536.
 
-**Test.** `VetoSweep.ASenderVetoesAnyNumberOfFramesInARound`.
+**Tests.** `VetoSweep.ASenderVetoesAnyNumberOfFramesInARound`, `VetoSweep.RepeatsInALongRoundHideNoMisreading` and `test_a_split_in_a_long_burst_restarts_nothing`.

@@ -1,8 +1,8 @@
-"""One cut of both cables leaves much of Kestrel-9 on the minority's side, and all those nodes then veto."""
+"""One cut of both cables leaves many nodes or frames on the minority's side, which then vetoes."""
 
 import pytest
 from known import known_breach
-from sketches import fault, write_scenario
+from sketches import fault, stream, write_scenario, write_vehicle
 
 MINORITY = """fc-b thruster-7 thruster-11 sun-4 thruster-4 thermal-3 gnss-1 radio-2 payload-3 thruster-6
     wheel-3 gnss-2 power-3 payload-1 thruster-2""".split()
@@ -28,3 +28,14 @@ def test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse(simula
         assert summary["exclusions"] > 0
         with known_breach():
             assert summary["promises"]["membership"]["breaches"] == 0
+
+
+def test_a_split_in_a_long_burst_restarts_nothing(simulate, tmp_path):
+    """The computers miss a dozen of one sender's 72 frames in a round."""
+    bursts = [stream(f"s{n}", "scanner", 50, "fast", bytes=1, offset_ms=20, burst=24) for n in range(3)]
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["scanner", "valve"], *bursts)
+    vehicle.write_text(vehicle.read_text().replace("[classes]", "[classes]\nfast = 4.9"))
+    for step in range(10):
+        split = fault("split", 20.3 + 0.3 * step, bus="both", side=["scanner", "valve"], for_ms=0.8)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.05, split), judged=False)
+        assert summary["exclusions"] > 0 and summary["group_restarts"] == 0
