@@ -31,7 +31,8 @@ Each cable now keeps its place for one call. These are 80 reboots of one of thre
 
 We had guessed that firmness lapsed, and built the second signal for that. It changed nothing, and is not in the product.
 
-**Cost.** Two flip-flops in the gates, which must be built again.
+**Cost.** Two flip-flops in the gates, which must be built again. Campaigns show no gain: of 1,800 seeds of cuts, bus-offs, crashes, pauses and wrong plans, 31 fail, for 30, with two cured and three new.
+The seven seeds that [were put down to this bug](../causes-in-campaigns.md) all still fail.
 
 **Still open.** A node that is no computer is always firm, even if it cannot send. So is a computer that fails after a series of roll calls has begun, or is paused without a guardian. `case.two-verdicts` shows that.
 
