@@ -20,10 +20,19 @@ that are listed, and lets the call go on (`pool/lookups`). The notes go home wit
 **Rejected.** A preloaded library misses static programs and the C library's own calls. A tracer has no trouble with signals, but the bus traces paused nodes itself, and reads their states. To drop the decoys
 would refuse every program that tests for a nearby file before it writes it, and would leave a worker unable to refuse a job while the submitter is away.
 
-**Cost.** Each lookup waits for a thread of the worker. Programs gain no rights from setuid files. A program that tests for a distant output before it overwrites it is refused, until that file is sent or deleted at home.
+**Cost.** Each lookup waits for a thread of the worker. Programs gain no rights from setuid files. A program that tests for a distant output before it overwrites it, later than its start, is refused until that file is sent or deleted at home.
 Up to 500 more names travel. Jobs without programs have no filter.
 
-**Still open.** A signal whose handler lacks `SA_RESTART` makes a waiting lookup fail with EINTR. That is new, and Python retries an `open` but not a `stat`. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` would cover only
+**A tester of the fix** (a model) found three faults, two of them new with it.
+
+- pool-fails-a-shell-script-with-a-background-job: dash catches SIGCHLD without `SA_RESTART`, so `[ -f x ]` was false whenever a job ended meanwhile. We had thought that such handlers were rare.
+  The worker now adds the flag to handlers of that one signal. For the others it would keep an alarm from ending a read. `test_a_shells_background_jobs_spoil_none_of_its_lookups`.
+- pool-refuses-a-program-for-its-own-output-file: the command's own start of the programs made the output that the worker had missed. A file is now forgiven if the worker's programs made it too,
+  and that start wrote it without reading it, as far as its times show. `test_a_programs_distant_outputs_need_not_be_sent`.
+- pool-passes-a-program-whose-distant-file-is-saved-in-flight: an editor's save made the file look new. Age now counts only for absolute paths and listed folders.
+  `test_a_distant_file_is_missed_although_it_is_edited_during_the_flight`, whose case `rm` is expected to fail. To judge each miss as it happens would narrow that, but only while a command follows the fleet.
+
+**Still open.** Distant settings that a program reads and then replaces as it starts can pass for an output. No test shows that. A signal whose handler lacks `SA_RESTART` makes a waiting lookup fail with EINTR. That is new, and Python retries an `open` but not a `stat`. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only
 a part of the wait. We kept the fix, since the old bug needed only a settings file. And a listing of a folder of scripts is not judged, since Python lists it anyway, so files past the last decoy go unnoticed there.
 Not tried: 32-bit programs, io_uring, names that are not UTF-8, and kernels that forbid a worker to read its descendants' memory. For those only the decoys work.
 

@@ -142,6 +142,7 @@ class LogCommand final : public Command {
     record::LineFormat format(vehicle);
     std::string text;
     bool agreed = true;
+    std::optional<record::Position> next;
     while (const auto logged = log.next()) {
       const disk::Entry& entry = logged->entry;
       if (entry.is_view() ? (entry.members() & ~vehicle.all_nodes()) != 0
@@ -150,6 +151,13 @@ class LogCommand final : public Command {
       }
       if (logged->conflict && std::exchange(agreed, false))
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
+      if (next && *next < logged->position && *next < log.retained_from()) {
+        fmt::print(stderr,
+                   "kestrel: the log has a gap from position {} to {}: disk_retention_s has dropped more "
+                   "from some disks than from others\n",
+                   *next, logged->position - 1);
+      }
+      next = logged->position + 1;
       log_has_entries_ = true;
       accepted.compare(logged->position, verify::recorded(entry));
       if (entry.is_long()) format.bodies.add(entry.bytes());

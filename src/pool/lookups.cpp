@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <csignal>
 #include <optional>
 #include <vector>
 
@@ -66,7 +67,9 @@ std::vector<sock_filter> lookup_filter() {
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call.number, 0, static_cast<std::uint8_t>(verdict.size())));
     filter.insert(filter.end(), verdict.begin(), verdict.end());
   }
-  filter.push_back(allow);
+  filter.insert(filter.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_rt_sigaction, 0, 3),
+                               load(offsetof(seccomp_data, args)),
+                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SIGCHLD, 0, 1), notify, allow});
   return filter;
 }
 
@@ -76,6 +79,22 @@ std::string text_at(pid_t thread, std::uint64_t address) {
   const iovec there{std::bit_cast<void*>(address), PATH_MAX};
   ::process_vm_readv(thread, &here, 1, &there, 1, 0);  // as far as its memory goes
   return text.data();
+}
+
+// A shell catches SIGCHLD without SA_RESTART, so the end of a background job would fail a lookup that waits.
+void make_handler_restart_calls(int lookups, seccomp_notif& heard) {
+  struct {
+    std::uint64_t handler = 0;
+    std::uint64_t flags = 0;
+  } action;  // as the kernel's begins
+  const iovec here{&action, sizeof action};
+  const iovec there{std::bit_cast<void*>(heard.data.args[1]), sizeof action};
+  const auto thread = static_cast<pid_t>(heard.pid);
+  if (::process_vm_readv(thread, &here, 1, &there, 1, 0) != sizeof action) return;
+  if (action.handler <= std::bit_cast<std::uint64_t>(SIG_IGN) || (action.flags & SA_RESTART) != 0) return;
+  action.flags |= SA_RESTART;
+  if (::ioctl(lookups, SECCOMP_IOCTL_NOTIF_ID_VALID, &heard.id) == 0)
+    ::process_vm_writev(thread, &here, 1, &there, 1, 0);
 }
 
 // Empty if it will find its file, or does not care whether there is one.
@@ -119,8 +138,12 @@ os::Fd submit_lookups_to_watch() {
   os::checked(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl");
   // It is no sandbox, so the kernel need not slow the programs down for one.
   constexpr unsigned kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
-  return os::Fd(os::checked(
-      static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program)), "seccomp"));
+  const auto install = [&](unsigned flags) {
+    return static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program));
+  };
+  // Since Linux 5.19, no signal need interrupt a call once it has been heard.
+  const int lookups = install(kFlags | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
+  return os::Fd(os::checked(lookups < 0 && errno == EINVAL ? install(kFlags) : lookups, "seccomp"));
 }
 
 LookupWatch::LookupWatch(os::Fd lookups, std::function<void(const Lookup&)> note)
@@ -139,7 +162,11 @@ void LookupWatch::hear_one() const {
   seccomp_notif heard{};
   // Either fails if a signal has come to the caller meanwhile.
   if (::ioctl(lookups_.get(), SECCOMP_IOCTL_NOTIF_RECV, &heard) != 0) return;
-  if (const std::optional<Lookup> lookup = lookup_in(heard)) note_(*lookup);
+  if (heard.data.nr == SYS_rt_sigaction) {
+    make_handler_restart_calls(lookups_.get(), heard);
+  } else if (const std::optional<Lookup> lookup = lookup_in(heard)) {
+    note_(*lookup);
+  }
   seccomp_notif_resp go_on{.id = heard.id, .val = 0, .error = 0, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
   TEMP_FAILURE_RETRY(::ioctl(lookups_.get(), SECCOMP_IOCTL_NOTIF_SEND, &go_on));
 }

@@ -1,5 +1,5 @@
-// Hears of every path that a process and its descendants look up, by a seccomp filter that lets each call go
-// on unchanged. Unlike a preloaded library, that covers static programs and the C library's own calls.
+// Hears of every path that a process and its descendants look up, by a seccomp filter that lets each lookup
+// go on. Unlike a preloaded library, that covers static programs and the C library's own calls.
 #pragma once
 
 #include <filesystem>

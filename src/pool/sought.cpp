@@ -1,5 +1,6 @@
 #include "pool/sought.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -59,22 +60,44 @@ bool is_searched_for_programs(const fs::path& folder) {
   return false;
 }
 
-// One that came later may not have been here when it was looked for.
-bool was_here(const fs::path& path, std::int64_t time_ns) {
-  const auto is_unchanged = [&](const fs::path& one) {
-    struct stat state {};
-    return ::stat(one.c_str(), &state) == 0 &&
-           state.st_ctim.tv_sec * 1'000'000'000 + state.st_ctim.tv_nsec < time_ns;
-  };
-  return may_be_missed(path) && (is_unchanged(path) || is_unchanged(path.parent_path()));
+std::int64_t nanoseconds_of(const auto& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+// By the clock that dates files.
+const std::int64_t kCommandBeganNs = [] {
+  timespec now{};
+  ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return nanoseconds_of(now);
+}();
+
+struct statx times_of(const fs::path& path) {
+  struct statx times {};
+  ::statx(AT_FDCWD, path.c_str(), 0, STATX_ATIME | STATX_BTIME | STATX_CTIME, &times);
+  return times;
 }
 
-// Those of this machine that it stands for.
-std::vector<fs::path> paths_for(const fs::path& sought, std::int64_t submitted_ns) {
+// One that came later may not have been here when it was looked for.
+bool was_here(const fs::path& path, std::int64_t time_ns) {
+  return nanoseconds_of(times_of(path).stx_ctime) < time_ns ||
+         nanoseconds_of(times_of(path.parent_path()).stx_ctime) < time_ns;
+}
+
+// This command has started the programs here too. They wrote it, and did not read what it had held.
+bool is_programs_output(const fs::path& path) {
+  const struct statx times = times_of(path);
+  const auto is_recent = [](const statx_timestamp& time) { return nanoseconds_of(time) >= kCommandBeganNs; };
+  return is_recent(times.stx_ctime) && (is_recent(times.stx_btime) || !is_recent(times.stx_atime));
+}
+
+// Those of this machine that it stands for. A file that is saved looks new, so one that a program has named
+// among the job's files counts whatever its age.
+std::vector<fs::path> paths_for(const fs::path& wanted, const Sought& sought) {
   std::error_code unreadable;
-  std::vector<fs::path> paths{sought};
-  if (sought.filename() == "*") paths.assign(fs::directory_iterator(sought.parent_path(), unreadable), {});
-  std::erase_if(paths, [&](const fs::path& path) { return !was_here(path, submitted_ns); });
+  std::vector<fs::path> paths{wanted};
+  if (wanted.filename() == "*") paths.assign(fs::directory_iterator(wanted.parent_path(), unreadable), {});
+  std::erase_if(paths, [&](const fs::path& path) {
+    return !may_be_missed(path) || (sought.made.contains(path) && is_programs_output(path)) ||
+           (!sought.copies.contains(path) && !was_here(path, sought.submitted_ns));
+  });
   return paths;
 }
 
@@ -146,15 +169,15 @@ Sought SoughtNotes::of(pid_t runner) const {
   const std::lock_guard lock(mutex_);
   Paths paths = first_;
   if (const auto latest = latest_.find(runner); latest != latest_.end()) paths.merge(Paths(latest->second));
-  Sought sought{{}, {}, submitted_ns_};
+  Sought sought{{}, {}, {}, submitted_ns_};
   for (const fs::path& path : paths) {
     // The programs have made that folder themselves, and any file that they miss in it is noted too.
-    if (std::error_code unreadable; fs::is_directory(path, unreadable)) continue;
-    if (is_under(path, root_)) {
-      sought.copies.insert("/" / path.lexically_relative(root_));
-    } else {
-      sought.elsewhere.insert(path);
-    }
+    std::error_code unreadable;
+    if (fs::is_directory(path, unreadable)) continue;
+    const bool is_copy = is_under(path, root_);
+    const fs::path name = is_copy ? "/" / path.lexically_relative(root_) : path;
+    (is_copy ? sought.copies : sought.elsewhere).insert(name);
+    if (fs::exists(path, unreadable)) sought.made.insert(name);
   }
   return sought;
 }
@@ -166,13 +189,13 @@ void SoughtNotes::forget(pid_t runner) {
 
 std::string file_sought_in_vain(const Job& job, const Sought& sought) {
   for (const std::string& copy : sought.copies) {
-    for (const fs::path& path : paths_for(copy, sought.submitted_ns)) {
+    for (const fs::path& path : paths_for(copy, sought)) {
       if (is_among_copies(job, path)) continue;
       return fmt::format("a program looks for {}, which has not travelled; give it to --send", path.string());
     }
   }
   for (const std::string& own : sought.elsewhere) {
-    for (const fs::path& path : paths_for(own, sought.submitted_ns)) {
+    for (const fs::path& path : paths_for(own, sought)) {
       return fmt::format(
           "a program looks for {}, which this machine has and a worker lacks; put it there, or give it to "
           "--send and name it by a relative path",

@@ -294,7 +294,9 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     ):
         for seed in range(1, 5):
             rig.have(seed, code if seed in seeds else "")
-        submit = rig.submit(name=f"{len(seeds)}-need-it")
+        # Each is another job, since the programs change only by what they read from outside it.
+        (own := rig.folder / f"case-{len(seeds)}").touch()
+        submit = rig.submit("--send", own, name=f"{len(seeds)}-need-it")
         submit.wait(2)
         assert cause in submit.output() and "give it to --send" in submit.output()
         assert not (rig.out / "summary.json").exists()

@@ -95,6 +95,47 @@ def test_a_file_that_is_missed_later_excuses_no_earlier_failure(make_pool, monke
     assert "AssertionError" in summary_of(fleet.out)["failed_without_result"]["vehicle-001"]
 
 
+@pytest.mark.parametrize(
+    "edit",
+    [
+        "sed -i s/a/b/",
+        pytest.param(
+            "rm", marks=pytest.mark.known_failure("its command looks only once the vehicle has ended")
+        ),
+    ],
+)
+def test_a_distant_file_is_missed_although_it_is_edited_during_the_flight(make_pool, tmp_path, far, edit):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, start=f"os.path.exists('{far}/gains.ini')")
+    fleet.await_roll(is_flying)
+    subprocess.run([*edit.split(), tmp_path / far / "gains.ini"], check=True)
+    fleet.slow.unlink()
+    fleet.command.wait(0, 2)
+    with known_breach():
+        assert "gains.ini, which has not travelled" in fleet.command.output()
+
+
+def test_a_programs_distant_outputs_need_not_be_sent(make_pool, far):
+    pool = make_pool()
+    pool.servers[0].start()
+    start = f"""
+open(pathlib.Path('{far}/gauge.csv').resolve(), 'w')
+__import__('shutil').copy(__file__, '{far}/flown.py')
+os.system('rm -f {far}/started; date > {far}/started')
+"""
+    fly(pool, start=start).command.wait(0)
+    pool.submit(*CAMPAIGN, name="campaign").wait(0)
+
+
+def test_a_shells_background_jobs_spoil_none_of_its_lookups(make_pool):
+    pool = make_pool()
+    pool.servers[0].start()
+    tests = "[ -f gauge.py ] || exit 3; " * 10
+    script = f"for job in $(seq 200); do true & {tests} done; wait"
+    fly(pool, tick=f"assert self.ticks != 500 or os.system({script!r}) == 0").command.wait(0)
+
+
 def test_a_static_program_is_heard_too(make_pool, tmp_path, far):
     source = f'#include <stdio.h>\nint main(void) {{ return !fopen("{far}/gains.ini", "r"); }}'
     subprocess.run(

@@ -85,3 +85,13 @@ def test_a_computer_that_is_attached_by_hand_brings_no_other_runs_disk(
             finally:
                 program.kill()
             assert ("`kestrel node`" if over_tcp else "not of this run") in program.stderr.read()
+
+
+@pytest.mark.parametrize("stale", [False, True])
+def test_log_names_the_gap_after_a_stale_disk_under_a_retention_limit(kestrel, six, tmp_path, stale):
+    (vehicle := tmp_path / "limited.toml").write_text(
+        six.read_text() + "\n[hardware]\ndisk_retention_s = 2\n"
+    )
+    crash = ["--inject", '{kind = "crash", node = "fc-a", at_ms = 300}'] * stale
+    kestrel("run", vehicle, *crash, "--in-process", "--duration", 40, "--out", tmp_path / "run")
+    assert ("the log has a gap" in kestrel("log", tmp_path / "run").stderr) == stale
