@@ -633,7 +633,7 @@ The lead developer, a model, made neither of the first two changes.
 | change | ruling |
 | --- | --- |
 | `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Stricter. |
-| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". Each case is now a job of its own: in about half of the runs, a worker had not yet heard that the last one was withdrawn, and named its file again. | Not read yet. |
+| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". Each case is now a job of its own, since a worker may not yet have heard that the last one was withdrawn. The case that opens the file asks for its name, but no longer for the seed's: another seed's result may bring the miss first. Without these two changes it failed in 8 runs of 10. | Not read yet. |
 
 ### Changed with the fixes of a gateway's takeover
 

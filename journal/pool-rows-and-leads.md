@@ -6,7 +6,7 @@ A developer, a model, went through each row that release 0.6.0 admitted, and eac
 
 | row | ruling | test |
 | --- | --- | --- |
-| K16: a program does without an unsent file | Fixed by decoys for the nearest files, and [by a seccomp filter](bugs/pool-passes-a-program-without-a-distant-file.md) for the rest. Two corners are open. | `test_a_program_that_later_does_without_a_file_has_not_passed`, `test_pool_lookups.py` |
+| K16: a program does without an unsent file | Fixed by decoys for the nearest files, and [by a seccomp filter](bugs/pool-passes-a-program-without-a-distant-file.md) for the rest. Some corners are open. | `test_a_program_that_later_does_without_a_file_has_not_passed`, `test_pool_lookups.py` |
 | K24: `watch` has no password | No breach. It listens on 127.0.0.1 unless told otherwise, and only reads. A password would be a feature. | `test_watching_changes_no_history_and_no_file`, `test_it_refuses_what_is_no_run_and_requests_that_are_not_the_pages` |
 | K25: the token runs any program, and a short one can be guessed | No breach. Running the holder's programs is what a pool is for, and its promises assume a long token. A sandbox would be a feature. | `test_only_the_token_opens_a_port_and_no_other_port_is_open`, `test_no_program_is_given_the_token` |
 | K36: a history does not show how its parts ended | Fixed for parts that this release writes. | `test_a_history_shows_how_its_parts_ended` |

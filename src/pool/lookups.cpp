@@ -112,17 +112,15 @@ std::optional<Lookup> lookup_in(const seccomp_notif& heard) {
   }
   const std::uint64_t flags = call->open_flags == 0 ? 0 : heard.data.args[call->open_flags];
   const auto exists = [](const fs::path& one) { return ::access(one.c_str(), F_OK) == 0 || errno != ENOENT; };
-  const bool only_writes =
-      (flags & O_CREAT) != 0 && ((flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0);
+  const bool creates = (flags & O_CREAT) != 0;
   Lookup::Kind kind = Lookup::Kind::misses;
   if (exists(path)) {
     if ((flags & (O_DIRECTORY | O_PATH)) != O_DIRECTORY) return std::nullopt;
     kind = Lookup::Kind::lists;
-  } else if (only_writes && !exists(path.parent_path())) {
+  } else if (creates && exists(path.parent_path())) {
+    kind = Lookup::Kind::makes;
+  } else if (creates) {
     path = path.parent_path();
-  } else if (only_writes) {
-    if ((flags & O_APPEND) == 0) return std::nullopt;
-    kind = Lookup::Kind::begins_log;
   }
   std::error_code unreadable;
   path = fs::weakly_canonical(path, unreadable);

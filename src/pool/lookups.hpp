@@ -15,9 +15,9 @@ os::Fd submit_lookups_to_watch();
 
 struct Lookup {
   enum class Kind : std::uint8_t {
-    misses,      // nothing has that path
-    lists,       // a folder that exists
-    begins_log,  // a new file, to which it can only append
+    misses,  // nothing has that path
+    lists,   // a folder that exists
+    makes,   // a new file
   };
 
   pid_t thread = 0;

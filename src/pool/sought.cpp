@@ -1,6 +1,5 @@
 #include "pool/sought.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -60,32 +59,14 @@ bool is_searched_for_programs(const fs::path& folder) {
   return false;
 }
 
-std::int64_t nanoseconds_of(const auto& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
-
-// By the clock that dates files.
-const std::int64_t kCommandBeganNs = [] {
-  timespec now{};
-  ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
-  return nanoseconds_of(now);
-}();
-
-struct statx times_of(const fs::path& path) {
-  struct statx times {};
-  ::statx(AT_FDCWD, path.c_str(), 0, STATX_ATIME | STATX_BTIME | STATX_CTIME, &times);
-  return times;
-}
-
 // One that came later may not have been here when it was looked for.
 bool was_here(const fs::path& path, std::int64_t time_ns) {
-  return nanoseconds_of(times_of(path).stx_ctime) < time_ns ||
-         nanoseconds_of(times_of(path.parent_path()).stx_ctime) < time_ns;
-}
-
-// This command has started the programs here too. They wrote it, and did not read what it had held.
-bool is_programs_output(const fs::path& path) {
-  const struct statx times = times_of(path);
-  const auto is_recent = [](const statx_timestamp& time) { return nanoseconds_of(time) >= kCommandBeganNs; };
-  return is_recent(times.stx_ctime) && (is_recent(times.stx_btime) || !is_recent(times.stx_atime));
+  const auto is_unchanged = [&](const fs::path& one) {
+    struct stat state {};
+    return ::stat(one.c_str(), &state) == 0 &&
+           state.st_ctim.tv_sec * 1'000'000'000 + state.st_ctim.tv_nsec < time_ns;
+  };
+  return is_unchanged(path) || is_unchanged(path.parent_path());
 }
 
 // Those of this machine that it stands for. A file that is saved looks new, so one that a program has named
@@ -95,8 +76,7 @@ std::vector<fs::path> paths_for(const fs::path& wanted, const Sought& sought) {
   std::vector<fs::path> paths{wanted};
   if (wanted.filename() == "*") paths.assign(fs::directory_iterator(wanted.parent_path(), unreadable), {});
   std::erase_if(paths, [&](const fs::path& path) {
-    return !may_be_missed(path) || (sought.made.contains(path) && is_programs_output(path)) ||
-           (!sought.copies.contains(path) && !was_here(path, sought.submitted_ns));
+    return !may_be_missed(path) || (!sought.copies.contains(path) && !was_here(path, sought.submitted_ns));
   });
   return paths;
 }
@@ -118,21 +98,21 @@ void SoughtNotes::begin(const Job& job) {
   root_ = fs::weakly_canonical(place_.root);
   on_path_ = job.on_path;
   submitted_ns_ = job.submitted_ns;
-  // Python lists each folder from which it imports.
+  // Python lists each folder from which it may import. These have decoys.
   listed_freely_.clear();
-  for (const File& file : job.files) {
-    const fs::path copy = root_.string() + file.path;
-    if (copy.extension() == ".py") listed_freely_.insert(copy.parent_path());
-    if (copy.filename() == "__init__.py") listed_freely_.insert(copy.parent_path().parent_path());
-  }
+  const auto add_with_those_above = [&](fs::path folder) {
+    while (is_under(folder, root_) && listed_freely_.insert(folder).second) folder = folder.parent_path();
+  };
+  for (const fs::path& folder : own_folders(job))
+    add_with_those_above(folder == "/" ? root_ : root_ / folder.relative_path());
 }
 
 void SoughtNotes::note(pid_t runner, const Lookup& lookup) {
   const std::lock_guard lock(mutex_);
   Paths& latest = latest_[runner];
   fs::path path = lookup.path;
-  if (lookup.kind == Lookup::Kind::begins_log) {
-    for (Paths* paths : {&first_, &latest}) paths->erase(path);
+  if (lookup.kind == Lookup::Kind::makes) {
+    if (first_.contains(path) || latest.erase(path) != 0) made_.insert(path);
     return;
   }
   if (lookup.kind == Lookup::Kind::lists) {
@@ -169,15 +149,15 @@ Sought SoughtNotes::of(pid_t runner) const {
   const std::lock_guard lock(mutex_);
   Paths paths = first_;
   if (const auto latest = latest_.find(runner); latest != latest_.end()) paths.merge(Paths(latest->second));
-  Sought sought{{}, {}, {}, submitted_ns_};
+  Sought sought{{}, {}, submitted_ns_};
   for (const fs::path& path : paths) {
-    // The programs have made that folder themselves, and any file that they miss in it is noted too.
-    std::error_code unreadable;
-    if (fs::is_directory(path, unreadable)) continue;
-    const bool is_copy = is_under(path, root_);
-    const fs::path name = is_copy ? "/" / path.lexically_relative(root_) : path;
-    (is_copy ? sought.copies : sought.elsewhere).insert(name);
-    if (fs::exists(path, unreadable)) sought.made.insert(name);
+    // The programs have made it themselves, so the submitter's is likely to be an earlier output.
+    if (std::error_code unreadable; made_.contains(path) || fs::exists(path, unreadable)) continue;
+    if (is_under(path, root_)) {
+      sought.copies.insert("/" / path.lexically_relative(root_));
+    } else {
+      sought.elsewhere.insert(path);
+    }
   }
   return sought;
 }

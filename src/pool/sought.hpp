@@ -36,6 +36,7 @@ class SoughtNotes {
   Paths listed_freely_;
   Paths library_folders_;
   Paths first_;
+  Paths made_;  // after they were missed
   std::map<pid_t, Paths> latest_;
 };
 

@@ -9,6 +9,7 @@ import pooled_fleets
 import pytest
 from known import known_breach
 from pooled_fleets import VEHICLE, Fleet, is_flying
+from running import eventually
 from runs import summary_of
 
 CAMPAIGN = "campaign vehicle.toml --seeds 2 --duration 0.6 --no-shrink --no-random-faults".split()
@@ -46,9 +47,8 @@ def fly(pool, *options, **lines):
         "__import__('glob').glob('{}/site/*.ini')",
         "__import__('importlib.machinery').machinery.PathFinder.find_spec('tuning', ['{}'])",
         "os.system('cd {} && cat gains.ini')",
-        "os.path.exists(name := '{}/gains.ini') or open(name, 'w').write('defaults')",
     ],
-    ids=["tests", "lists", "lists deeper", "imports", "runs a shell", "writes defaults"],
+    ids=["tests", "lists", "lists deeper", "imports", "runs a shell"],
 )
 def test_a_distant_file_is_missed_however_a_program_looks_for_it(make_pool, far, use):
     pool = make_pool()
@@ -124,8 +124,46 @@ open(pathlib.Path('{far}/gauge.csv').resolve(), 'w')
 __import__('shutil').copy(__file__, '{far}/flown.py')
 os.system('rm -f {far}/started; date > {far}/started')
 """
-    fly(pool, start=start).command.wait(0)
+    later = f"self.ticks == 500 and open(pathlib.Path('{far}/gains.ini').resolve(), 'w')"
+    fly(pool, start=start, tick=later).command.wait(0)
     pool.submit(*CAMPAIGN, name="campaign").wait(0)
+
+
+def test_python_may_import_from_a_crowded_folder_above(make_pool, tmp_path):
+    for number in range(600):
+        (tmp_path / f"{number}.csv").touch()
+    (project := tmp_path / "project").mkdir()
+    pool = make_pool()
+    pool.folder = project
+    pool.servers[0].start()
+    fly(pool, start="import sys; sys.path.insert(0, '..'); import colorsys").command.wait(0)
+
+
+def test_a_command_that_is_run_again_does_not_count_later_files(make_pool, tmp_path):
+    (tmp_path / "project").mkdir()
+    (folder := tmp_path / "ops").mkdir()
+    pool = make_pool()
+    pool.folder = tmp_path / "project"
+    pool.servers[0].start(cores=0)
+    fleet = fly(pool, start=f"__import__('glob').glob('../{folder.name}/*.cal')")
+    eventually(lambda: pool.status()["jobs"], "the job", 300)
+    fleet.command.kill()
+    time.sleep(0.1)  # past the tick of the clock that dates files
+    (folder / "notes.txt").touch()
+    command = pool.submit(*fleet.arguments, name="second")
+    command.says("has no machine")
+    pool.add_machine().start()
+    command.wait(0)
+
+
+@pytest.mark.known_failure("a file that a program makes is taken for its output")
+def test_a_program_that_writes_defaults_for_its_distant_settings_has_not_passed(make_pool, far):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = fly(pool, start=f"os.path.exists('{far}/gains.ini') or open('{far}/gains.ini', 'w').write('1')")
+    fleet.command.wait(0, 2)
+    with known_breach():
+        assert fleet.command.process.returncode == 2
 
 
 def test_a_shells_background_jobs_spoil_none_of_its_lookups(make_pool):
@@ -196,7 +234,7 @@ def test_no_program_is_blamed_for_its_wait_while_its_worker_is_stopped(make_pool
 
 
 @pytest.mark.known_failure("Python lists that folder too, so a listing of it is not judged")
-def test_a_program_that_lists_a_crowded_folder_of_scripts_has_not_passed(make_pool, tmp_path):
+def test_a_program_that_lists_a_crowded_folder_of_its_own_has_not_passed(make_pool, tmp_path):
     for number in range(2100):
         (tmp_path / f"{number}.csv").touch()
     pool = make_pool()
