@@ -20,7 +20,9 @@ class Waiver {
     vetoes_ = {print_of(event.frame), vetoes_[0]};
   }
   // The last veto, if so many came in a row that they have held a round up.
-  [[nodiscard]] Nanos held_up_until() const { return in_a_row_ >= kVetoesToAWaiver ? heard_at_ : kLongAgo; }
+  [[nodiscard]] Nanos held_up_until() const {
+    return in_a_row_ >= kVetoesInHalfARound ? heard_at_ : kLongAgo;
+  }
   // After that, at one computer that has a vote. A veto from where its own log is confirmed may be against
   // another log, which could yet get a majority.
   void answer(const Context& context, const Chain& chain, const can::Frame& veto,
@@ -38,6 +40,7 @@ class Waiver {
 
  private:
   static constexpr unsigned kVetoesToAWaiver = 6;
+  static constexpr unsigned kVetoesInHalfARound = 9;  // of Timing::confirm
 
   std::array<std::uint32_t, 2> vetoes_{};  // the last first
   unsigned in_a_row_ = 0;
