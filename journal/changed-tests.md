@@ -753,3 +753,14 @@ They have had no second reader. Apart from new tests and the two rows above that
 | change | ruling |
 | --- | --- |
 | `wrong-plan-claims-a-cable`, `case.mute-needs-a` and `run.the_choice_stands…` are no longer expected to fail. `test_a_node_that_cannot_send…` must pass on ten seeds. | Not read yet. |
+
+## With a refill's sections
+
+These have had no second reader. No input or limit has changed.
+
+| test | change |
+| --- | --- |
+| "at the last moment, as the first computer flaps" | **Gentler.** It passed, and is a known failure by one late rejoin. It must still lose nothing. |
+| `test_every_rejoin_is_in_time_while_a_slow_bus_keeps_restarting[564]` | **Gentler.** It passed, and is a known failure with at most six breaches. |
+| `slow-start-…`, `test_paced_swaps.py` | Stricter. Two known losses and `OVER_CEILING` have gone. |
+| `swaps-new-disk-flaps-slowly`, `swaps-new-disk-keeps-losing-its-links` | Stricter. Their `over_ceiling` figures are lower. |

@@ -59,7 +59,7 @@ The goal of no loss is not met. No choice was made on these plans. "Now" include
 | The 95 that now lose, inside the limits or not, with twice the time and 100 ms more (K5) | 95 | | 0 |
 | `swaps.py`, from seed 2300000 | 869 | | 0. Past the limits 12 do, all of them `tight`. |
 
-In 42 of the 92, one computer after another keeps restarting, and that kind has not improved. Seven of the 3,959 leave a hole, against three before, which was not traced.
+In 42 of the 92, one computer after another keeps restarting, and that kind has not improved. Seven of the 3,959 leave a hole, against three before, which is [only a shape of the same loss](refill-in-sections.md#the-holes).
 The generator gives no plan if a turn would take over 1,500,000 bit times. That hides losses beside buses that keep dying, as with seed 5608.
 
 With 15% less time, 2.4 times as many plans lose. So one plan in 1,000 would need a refill that is over half as quick again, which steering cannot give.

@@ -24,7 +24,6 @@ LOST = {
     "both buses keep dying": ([5608, 20084], 1300),
     "some computer restarts every few ms": ([20753, 31001], 130),
 }
-OVER_CEILING = {"some computer restarts every few ms": 170}
 
 
 @pytest.fixture
@@ -53,7 +52,7 @@ def test_swaps_at_the_promised_pace_need_no_agreement_on_who_lacks_what(most_los
 def test_swaps_at_the_promised_pace_lose_nothing_beside_a_repeating_fault(most_lost, name):
     seeds, most = LOST[name]
     lost = most_lost(seeds)
-    assert lost <= OVER_CEILING.get(name, most)
+    assert lost <= most
     with known_breach():
         assert lost == 0
 

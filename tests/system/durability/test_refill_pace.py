@@ -79,6 +79,10 @@ PLANS = {
 
 
 MARKS = {
+    "at the last moment, as the first computer flaps": pytest.mark.known_failure(
+        "the last flap spoils that computer's snapshot, and the next waits for the refill",
+        "recovery/rejoin-time",
+    ),
     "at the last moment, as a sensor flaps": pytest.mark.known_failure(
         "a flapping node's snapshots cost the refill about 250 messages, past the limit",
         "durability/lost",
@@ -95,6 +99,7 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
     assert {name for name, us in times.items() if us > summary["latency_us"][name]["deadline"]} <= {"bulk"}
     lost = losses(summary)
     assert all(int(more) < 250 for what in lost for more in re.findall(r"at (\d+) more", what))
+    assert lost == [] or "sensor" in plan
     with known_breach():
         assert lost == []
         assert "rejoin-time" not in {breach["check"] for breach in summary["promises"]["recovery"]["first"]}

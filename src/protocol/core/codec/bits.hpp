@@ -42,6 +42,9 @@ class BitReader {
     }
     return value;
   }
+  // The bytes that it has begun.
+  [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
+  void skip_to(std::size_t byte) { at_ = 8 * byte; }
   [[nodiscard]] bool overran() const { return overran_; }
 
  private:

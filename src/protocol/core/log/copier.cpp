@@ -221,16 +221,22 @@ void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan
 
 void Copier::on_page(Seat seat, const Page& page, bool needless) {
   const bool current = seat == stream_.server;
+  // Its earlier sections have been counted, and a report may have corrected that since.
+  const bool goes_on = current && stream_.reached > page.from && stream_.reached < page.next;
+  const Range range{goes_on ? stream_.reached : page.from, page.next};
   if (seat == context_.seat) {
     std::shift_right(sent_.begin(), sent_.end(), 1);
-    sent_[0] = {page.from, page.next};
+    sent_[0] = range;
   }
-  const SeatSet complainers = current ? std::exchange(stream_.complainers, 0) : 0;
-  table_.on_copied({page.from, page.next}, (standing_.present & ~complainers) | own());
+  const SeatSet complainers = current ? stream_.complainers : 0;
+  table_.on_copied(range, (standing_.present & ~complainers) | own());
   if (!needless) vain_reports_ = 0;
   if (!current) return;
   const Position expected = std::exchange(stream_.reached, page.last ? kNoPosition : page.next);
-  stream_.reading = false;
+  if (!page.partial) {
+    stream_.reading = false;
+    stream_.complainers = 0;
+  }
   stream_.served = true;
   stream_.unreadable = 0;
   resumes_from_ = kNoPosition;

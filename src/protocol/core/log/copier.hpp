@@ -129,7 +129,7 @@ class Copier {
   std::optional<Need> own_need_;  // the scarcest that this disk holds
   Stream stream_;
   std::array<ByteSpan, kMaxComputers> kept_{};  // of each server's last page
-  std::array<Range, 8> sent_{};                 // its last pages, the newest first
+  std::array<Range, 8> sent_{};                 // its last pages or sections, the newest first
   SeatSet supplanted_ = 0;  // by this computer, as others complained that their pages had stopped
   Position resumes_from_ = kNoPosition;  // a broken page,
   std::uint16_t resumes_after_ = 0;      // and the most bytes that anybody has kept of it
