@@ -12,7 +12,7 @@ All seven plans that also broke the check `hole` were traced. Each has the usual
 Later positions outlived them, because the scarcest entries go first and a new disk writes what is delivered after its rejoin. Other losses leave such gaps too.
 
 The check names a gap only if its last position was delivered and never accepted. That is a view in three of the seven, and a message without an `accept` in four.
-Every one of those gaps also holds accepted messages. So there is no second cause, and the count moves by chance: the fresh plans below had 5 holes before, and 8 with the first form of sections.
+Every one of those gaps also holds accepted messages. So there is no second cause, and the count moves by chance: the fresh plans below had 5 holes before, and 6 now.
 
 ## What was tried
 
@@ -54,8 +54,10 @@ No choice was made on these plans, from seed 400000. They are fitted as in [the 
 | --- | --- | --- | --- |
 | Before | 3,946 | 73 | 5,936 |
 | With sections also while messages are scarce | 3,947 | 69 | 4,268 |
+| As kept, with the same day's changes to the veto and the gates | 3,947 | 69 | 4,126 |
 
 So fewer messages are lost, but no gain in the number of plans is shown. Of 600 fresh campaign seeds, one is cured of a late rejoin, and 91000576 newly has a refusal.
+Among those plans, late rejoins went from 14 to 9, and needless restarts from 1 to 5. Neither is traced, and the other changes may have a part in both.
 
 ## What is left
 
