@@ -633,7 +633,7 @@ The lead developer, a model, made neither of the first two changes.
 | change | ruling |
 | --- | --- |
 | `test_a_program_that_does_without_a_distant_file…` is no longer expected to fail. It asks for status 2 and the file's name, where any status but 0 had done. | Stricter. |
-| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". Each case is now a job of its own, since a worker may not yet have heard that the last one was withdrawn. The case that opens the file asks for its name, but no longer for the seed's: another seed's result may bring the miss first. Without these two changes it failed in 8 runs of 10. | Not read yet. |
+| In `test_links_and_empty_folders_travel…`, `../distant` became `../far/distant`, since the folder above now has decoys. The program that only tests for it must now have it named. A new case, with a variable, still asks for "every run failed on the pool". Each case is now a job of its own, since a worker may not yet have heard that the last one was withdrawn. The case that opens the file asks for its name, but no longer for the seed's: another seed's result may bring the miss first. Without these two changes it failed in 8 runs of 10. | Slightly gentler: nothing there now requires the words "did not find" or a seed's name. Each case must still end with status 2, the file's name and the advice. |
 
 ### Changed with the fixes of a gateway's takeover
 
@@ -641,7 +641,7 @@ The lead developer, a model, made neither of the first two changes.
 | --- | --- |
 | `UnnamedDisks.ALongerRunsStillPasses…` was an expected failure. `TwoThatShareNoEntryWaitForTheThird` has its disks, and asks that both wait. | Stricter. The old disks are one of its three cases. |
 | The checker's `reading-repeated` at a submit no longer blames a frame while an equal one has not crossed. For distinct bytes it is the same, and `check_sequence` still fails any count that is too high. It also demands more than 32 waiting readings now. | As strict for what is delivered. Equal frames cannot be told apart, and their count is still held to the device's. |
-| The checker's wait for a claim has the reading's deadline again, if the vehicle's streams together can fill the bus for `removal_ms`. | Not read yet. |
+| The checker's wait for a claim has the reading's deadline again, if the vehicle's streams together can fill the bus for `removal_ms`. | **Gentler,** and needed where a third node's burst fills the bus. It is granted by the vehicle and not by the run, counts two frames for a message of eight bytes, and lengthens a mute gateway's wait too. It excuses no lost reading. |
 
 ## With the veto after a failed frame, and the end of a long era
 
@@ -691,9 +691,9 @@ The promises say nothing of gateways, so these are held against [their page](../
 | The two tests of `VetoSweep` | Stricter. Both now require that over five vetoes were sent. A misreading that draws none could show nothing of either. |
 | `test_a_leaver_does_not_keep_a_failed_sensor…` | **Gentler, restored.** Its mark had forbidden every other breach, and it stayed unjudged when the mark went. Run: it passes judged. |
 | Seed 564 of `test_every_rejoin_is_in_time_while…` | As strict as in 0.6.0. Run: all four seeds keep every promise. |
-| `test_brief_cuts_of_two_computers…`, `test_buses_that_die_every_two_ms…`, `case.starved-clock`, seed 5 of `test_the_choice_stands…` | **Gentler: four regressions,** which no promise excuses. Each keeps its input and its assertion as an expected failure, so only the product can restore them. The first two have since passed again, by their timing. |
+| `test_brief_cuts_of_two_computers…`, `test_buses_that_die_every_two_ms…`, `case.starved-clock`, seed 5 of `test_the_choice_stands…` | **Gentler: four regressions,** which no promise excuses. Each keeps its input and its assertion as an expected failure, so only the product can restore them. The first two have since passed again by their timing, and the last after a fix. |
 | `questions-starve-the-refill`, `swaps-new-disk-keeps-losing-its-links` | **Gentler: raised ceilings,** unexcused. The old ones stand as expected failures. |
-| Paced seed 20753 | **Gentler,** and unexcused: 170 lost messages for 130. Its plan changed with `paced.py`, so the two figures are not of one run. That it loses none stands as an expected failure. |
+| Paced seed 20753 | **Gentler,** and unexcused: 170 lost messages for 130. Its plan changed with `paced.py`, so the two figures are not of one run. That it loses none stands as an expected failure. It has since come back under 130. |
 | `paced.py` | As strict. A swap moves only if it would have done nothing, which used to fail the test. |
 | `test_a_computer_that_always_dies_as_it_records…` | This reading agrees with the lead developer's. |
 | `harsh.stalled-leaders-9`, the refill's six marks, `…refills_in_time-4` | Stricter. |
@@ -722,7 +722,7 @@ The promises say nothing of gateways, so these are held against [their page](../
 | The corpus, `known_failure`, the vehicle without musters, the burst of 76, the swap at 1.2 s, the peak of 40, the 560 µs, the last holder and three pins | Each has a ruling above, by a reader who did not make it. They were not read a third time. |
 | `reading-too-soon` after a gateway's fault; `scarce`, `garbled` and the other new excuses | The first is on the gateways' page, now with its length. The promises have each of the others. |
 
-A ruling is not a cure. Of the audit's changes to undo, these still stand: the tenth that every ceiling gained, the three losses past the limit of "at the last moment, as a sensor flaps" and both `slow-start` inputs,
+A ruling is not a cure. Of the audit's changes to undo, these still stand: the tenth that every ceiling gained, the loss past the limit of "at the last moment, as a sensor flaps",
 the turns of `slow-restart`, six of the seven ceilings that rose further, the excess of `swaps-new-disk-flaps-slowly`, the unpinned refusals of slow swaps, and the 7,000 instructions.
 
 ### What 0.6.0 admitted of its verdicts and proofs
@@ -748,15 +748,21 @@ They have had no second reader. Apart from new tests and the two rows above that
 | `test_merge_refuses_a_shard_of_new_vehicles…` | Likewise. |
 | Both checkers' `refused` | **Gentler** for [a leaver that a fault has put out](bugs/leaver-that-a-cut-has-put-out-is-blamed-for-refusals.md), by the clauses on leaving and on the 20 ms after a fault. |
 
+## With a pooled program's own outputs
+
+| change | ruling |
+| --- | --- |
+| The case "writes defaults" of `test_a_distant_file_is_missed_however…` passed, and is now the expected failure `test_a_program_that_writes_defaults…` | **Gentler, and a wrong pass is back,** so that programs may write distant outputs. Only the product can restore it. The README lists it. |
+
 ## With the choice of cables
 
 | change | ruling |
 | --- | --- |
-| `wrong-plan-claims-a-cable`, `case.mute-needs-a` and `run.the_choice_stands…` are no longer expected to fail. `test_a_node_that_cannot_send…` must pass on ten seeds. | Not read yet. |
+| `wrong-plan-claims-a-cable`, `case.mute-needs-a` and `run.the_choice_stands…` are no longer expected to fail. `test_a_node_that_cannot_send…` must pass on ten seeds. | Stricter. The ten seeds begin with the old one. |
 
 ## With a refill's sections
 
-These have had no second reader. No input or limit has changed.
+A second reader (a model) agrees with these rows, from the diff. No input or limit has changed. No promise excuses the two late rejoins, whose old assertions stand as expected failures, and the first has no ceiling.
 
 | test | change |
 | --- | --- |
