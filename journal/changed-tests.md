@@ -768,5 +768,6 @@ A second reader (a model) agrees with these rows, from the diff. No input or lim
 | --- | --- |
 | "at the last moment, as the first computer flaps" | **Gentler.** It passed, and is a known failure by one late rejoin. It must still lose nothing. |
 | `test_every_rejoin_is_in_time_while_a_slow_bus_keeps_restarting[564]` | **Gentler.** It passed, and is a known failure with at most six breaches. |
+| `harsh.short-cuts-1` | **Gentler.** It passed, and is listed with one needless restart. That came and went with each change to the frames. |
 | `slow-start-…`, `test_paced_swaps.py` | Stricter. Two known losses and `OVER_CEILING` have gone. |
 | `swaps-new-disk-flaps-slowly`, `swaps-new-disk-keeps-losing-its-links` | Stricter. Their `over_ceiling` figures are lower. |

@@ -8,6 +8,6 @@
 
 **Fix.** After a mishap, a holder that is not in a working group adds a checksum about every 100 bytes. A disk writes and syncs each such section as it ends. [The journal](../refill-in-sections.md) has what else was tried.
 
-**Cost.** Those pages take a twentieth longer. Two marginal tests now have late rejoins, and are known failures: "at the last moment, as the first computer flaps", and seed 564 of `slow-eras`.
+**Cost.** Those pages take a twentieth longer. Two marginal tests now have late rejoins, and are known failures: "at the last moment, as the first computer flaps", and seed 564 of `slow-eras`. So is `harsh.short-cuts-1`, with one needless restart.
 
 **Test.** `test_a_holders_last_two_ms_of_copying_are_never_wholly_lost`, and `PageSections.NoneIsReadFromAWrongBitOn`.
