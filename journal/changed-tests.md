@@ -762,7 +762,7 @@ They have had no second reader. Apart from new tests and the two rows above that
 
 ## With a refill's sections
 
-A second reader (a model) agrees with these rows, from the diff. No input or limit has changed. No promise excuses the two late rejoins, whose old assertions stand as expected failures, and the first has no ceiling.
+A second reader (a model) agrees with these rows, from the diff. No input or limit has changed. No promise excuses the two late rejoins, whose old assertions stand as expected failures, and the first has no ceiling. Nor does one excuse the restart in `harsh.short-cuts-1`, whose pin allows one.
 
 | test | change |
 | --- | --- |
