@@ -1,6 +1,7 @@
 """Of two crosswise cables, the gates keep none for an absent computer, and their choice stands."""
 
 import pytest
+from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
@@ -49,3 +50,28 @@ def test_a_computer_with_the_wrong_plan_takes_no_cable_from_a_member(cut_crosswi
 def test_the_choice_stands_if_a_computer_starts_on_one_of_two_crosswise_cables(cut_crosswise, its_bus):
     for summary in cut_crosswise(crash("c1", 10, restart_after_ms=80), its_bus, 350):
         assert summary["promises"]["recovery"]["verdict"] == "held"
+
+
+@pytest.mark.known_failure(
+    "a computer that started among the cuts never becomes firm",
+    "order/needless-restart",
+    "no_silent_failure/needless-unknown",
+    "membership/removal-time",
+    "recovery/rejoin-time",
+)
+def test_a_sensor_that_returns_on_the_other_cable_restarts_no_group(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, [f"c{n}" for n in range(5)], ["n0", "n1", "n2"], stream("s", "n1", 5))
+    faults = [
+        fault("link_down", 9.281, node="c0", bus="b"),
+        fault("split", 12.46, bus="a", side=["n0", "c3", "c4"]),
+        {"kind": "power_cycle", "at_ms": 22.757, "for_ms": 23.457},
+    ]
+
+    def restarts(seed, *more):
+        scenario = write_scenario(tmp_path, 0.4, *faults, *more, seed=seed)
+        return simulate(vehicle, scenario, judged=False)["group_restarts"]
+
+    seeds = range(90011, 90015)
+    assert {restarts(seed) for seed in seeds} == {1}
+    with known_breach():
+        assert {restarts(seed, crash("n0", 52.299, restart_after_ms=200)) for seed in seeds} == {1}
