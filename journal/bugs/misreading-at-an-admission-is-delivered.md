@@ -11,10 +11,10 @@ Read as the first part of a long message, it was even accepted.
 A node that has rebooted or lost its log, and is still in the view, does not: its snapshot's replay has its own frames too. That is the second fault of [K11](k11-majority-misreads-wrong-bytes.md).
 
 The tester also saw a node disown a frame in vain, because it had missed frames before and sealed that veto with a digest that nobody had. The veto is now sealed with the frame's stream, count and contents.
-At first it lacked the count, and a tester restarted the group with one sensor's misreading of unchanging bytes (one-sensors-misreading-restarts-the-group). Only that tester's script shows it.
+At first it lacked the count, and a tester restarted the group with one sensor's misreading of unchanging bytes (one-sensors-misreading-restarts-the-group).
 
 By reading, it found that the sender of a waiver, or of a data frame that is void in its own log, did not object if that frame was misread. Any frame of its own now makes a node object. That was never reproduced, and has no test.
 
 **Cost.** None without a misreading. A babbler's repeat of such a veto could match a later frame with the same count and contents, and restart the group, until its sender has rinsed.
 
-**Tests.** `VetoSweep.AJoinerDisownsWhatIsReadAsItsOwn`, `first-view-is-read-as-a-part` and `disowner-has-missed-frames`.
+**Tests.** `VetoSweep.AJoinerDisownsWhatIsReadAsItsOwn`, `VetoSweep.DisowningAFrameSparesAnEarlierOneWithTheSameBytes`, `first-view-is-read-as-a-part` and `disowner-has-missed-frames`.

@@ -71,3 +71,4 @@ A disk counts if its computer is in the view, has not lately said that it fails,
 **Cost.** Three of five computers stop at the end of their block. What a voter has seen is not stored, so after a reboot it needs the fourth again. A disk whose syncs hang without failing still counts.
 
 **Tests.** `LongEra.*`. The old expected failure aged three disks by hand, which no cure that stops the era can pass. These run an era into the end of its block.
+With the fix undone, three of them fail. The fourth, `GoesOnWithFourDisks`, guards against stopping an era needlessly.

@@ -22,6 +22,7 @@ BUGS = {
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
     "faults-on-a-nearly-full-bus": (LATE, []),
     "fd-plan-does-not-fit": (LATE, []),
+    "lost-entry-stops-accepts": ([ACCEPT, "recovery/accept-time"], [*LATE, *PUT_OUT, *RESTART, REJOIN]),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
