@@ -13,7 +13,8 @@ A node that has rebooted or lost its log, and is still in the view, does not: it
 The tester also saw a node disown a frame in vain, because it had missed frames before and sealed that veto with a digest that nobody had. The veto is now sealed with the frame's stream, count and contents.
 At first it lacked the count, and a tester restarted the group with one sensor's misreading of unchanging bytes (one-sensors-misreading-restarts-the-group).
 
-By reading, it found that the sender of a waiver, or of a data frame that is void in its own log, did not object if that frame was misread. Any frame of its own now makes a node object. That was never reproduced, and has no test.
+By reading, it found that the sender of a waiver, or of a data frame that is void in its own log, did not object if that frame was misread. Any frame of its own now makes a node object. That change has no test, because no run is known in which it matters.
+With it undone, 27 misreadings of void frames, on 7 of 6,000 drawn vehicles, delivered nothing wrong. Misread waivers were delivered as often with it as without it, which is [another bug](misreading-after-a-mended-split-is-delivered.md).
 
 **Cost.** None without a misreading. A babbler's repeat of such a veto could match a later frame with the same count and contents, and restart the group, until its sender has rinsed.
 
