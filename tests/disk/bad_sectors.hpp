@@ -1,17 +1,20 @@
 #pragma once
 
+#include <utility>
+
 #include "disk/medium.hpp"
 #include "disk/range_set.hpp"
 
 namespace kestrel::disk {
 
-// Reads fail where they touch one stretch of one segment, or everywhere.
+// Reads fail where they touch one stretch of one segment, or everywhere, or by turns.
 class BadSectors final : public Medium {
  public:
   std::vector<SegmentId> segments() override { return sound->segments(); }
   std::size_t size(SegmentId segment) override { return sound->size(segment); }
   Buffer read(SegmentId segment, std::size_t offset, std::size_t size) override {
-    if (all_bad || (segment == bad_segment && offset < bad.end && offset + size > bad.first))
+    const bool fails_now = std::exchange(bad_turns, bad_turns / 2) % 2 != 0;
+    if (fails_now || all_bad || (segment == bad_segment && offset < bad.end && offset + size > bad.first))
       throw ReadError("bad sector");
     return sound->read(segment, offset, size);
   }
@@ -27,6 +30,7 @@ class BadSectors final : public Medium {
   SegmentId bad_segment = 0;
   Range bad{};
   bool all_bad = false;
+  unsigned bad_turns = 0;  // a bit for each of the next reads, from the lowest
 };
 
 // All of its newest segment.

@@ -245,6 +245,36 @@ TEST_F(Latest, ComesFromAnotherDiskWhicheverByteIsFoundFlipped) {
   }
 }
 
+// One read can lose the second sector, and the next find it again, all within a page.
+TEST_F(Latest, IsRightWhicheverReadsFailAsThePageIsWritten) {
+  while (media[0]->size(0) < 6000) {
+    sample = order(kSample);
+    run(50ms);
+  }
+  const auto medium = std::make_shared<disk::BadSectors>();
+  medium->sound = std::exchange(media[0], medium);
+  int struck = 0;
+  for (const bool begins_in_error : {false, true}) {
+    for (unsigned turns = 1; turns < 128; ++turns) {
+      restart(0);
+      run(50ms);
+      meanwhile([&](Seat /*seat*/) {
+        if (Entry entry; begins_in_error) {
+          medium->bad = {4096, 8192};
+          EXPECT_EQ(node(0).store->read(sample, {&entry, 1}), 0);
+          medium->bad = {};
+        }
+        medium->bad_turns = turns;
+      });
+      const Answer answer = fetch_latest();
+      struck += std::popcount(std::exchange(medium->bad_turns, 0U)) < std::popcount(turns) ? 1 : 0;
+      EXPECT_EQ(answer.provisional, std::nullopt) << begins_in_error << ' ' << turns;
+      EXPECT_THAT(answer.positions, ElementsAre(mode, sample)) << begins_in_error << ' ' << turns;
+    }
+  }
+  EXPECT_GE(struck, 128);
+}
+
 TEST_F(Latest, IsProvisionalIfRetentionDropsAStreamMeanwhile) {
   meanwhile([&](Seat /*seat*/) {
     for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(sample);
