@@ -34,7 +34,11 @@ Up to 500 more names travel. Jobs without programs have no filter.
 - pool-loses-a-fleet-for-a-new-file-after-its-command-is-run-again: the first command's time now stays on the servers. If they lose their disks, a later one takes its place. `test_a_command_that_is_run_again_does_not_count_later_files`.
 - pool-refuses-python-that-imports-from-a-crowded-parent: listings of the job's own folders, and of those above, are left to the decoys. `test_python_may_import_from_a_crowded_folder_above`.
 
-No tester has tried these five changes.
+A second tester (a model) tried these five changes, and found three more faults. Their tests are in `test_pool_lookup_gaps.py`.
+
+- pool-passes-a-program-that-finds-its-file-by-realpath: the C library's `realpath` uses only `readlink`, which the filter let pass. It is now heard.
+- pool-refuses-a-program-that-lists-its-own-outputs is open, and new with the fix. What the command's own start of the programs wrote counts as an input.
+- pool-hangs-a-program-whose-wait-ends-by-sigchld is open, and is the price of the added flag. Without that, every shell script with a background job was at risk.
 
 **Still open.** A program that writes defaults in place of its distant settings passes (`test_a_program_that_writes_defaults_for_its_distant_settings_has_not_passed`). A distant file that comes during a flight, after the program
 has missed it by a relative path, loses the vehicle. A signal whose handler lacks `SA_RESTART` makes a waiting lookup fail with EINTR. That is new, and Python retries an `open` but not a `stat`. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only

@@ -36,6 +36,7 @@ constexpr auto kPathCalls = std::to_array<PathCall>({
     {SYS_stat, 0},
     {SYS_lstat, 0},
     {SYS_access, 0},
+    {SYS_readlink, 0},
     {SYS_rename, 0},
     {SYS_renameat, 1},
 #endif
@@ -43,6 +44,7 @@ constexpr auto kPathCalls = std::to_array<PathCall>({
     {SYS_openat2, 1},
     {SYS_newfstatat, 1, 0, 3},
     {SYS_statx, 1, 0, 2},
+    {SYS_readlinkat, 1},
     {SYS_faccessat, 1},
     {SYS_faccessat2, 1},
     {SYS_execve, 0},

@@ -1,4 +1,4 @@
-"""Where a worker's watch on lookups still changes a program's result."""
+"""Less usual ways in which a pooled program looks for files, or waits."""
 
 import pytest
 from known import known_breach
@@ -11,7 +11,7 @@ def on_child(*_):
 def await_helper():
     signal.signal(signal.SIGCHLD, on_child)
     # It ends once this process sleeps in the read.
-    wait = f"until [ $(cut -d' ' -f3 /proc/{os.getpid()}/stat) = S ]; do :; done; sleep 0.5"
+    wait = f"until [ $(cut -d' ' -f3 /proc/{os.getpid()}/stat) = S ]; do :; done; sleep 2"
     with contextlib.suppress(ChildProcessError):
         subprocess.Popen(wait, shell=True)
         os.read(os.pipe()[0], 1)
@@ -33,13 +33,10 @@ def fly(make_pool, *options, **lines):
     return fleet.command.process.returncode
 
 
-@pytest.mark.known_failure("realpath() uses only readlink(), which the worker does not hear")
 def test_a_distant_file_is_missed_although_realpath_looks_for_it(make_pool, tmp_path, far):
     (tmp_path / far / "gains.ini").touch()
     start = f"__import__('ctypes').CDLL(None).realpath(b'{far}/gains.ini', None)"
-    status = fly(make_pool, start=start)
-    with known_breach():
-        assert status == 2
+    assert fly(make_pool, start=start) == 2
 
 
 @pytest.mark.known_failure("what the command's own start of the programs wrote counts as an input")
