@@ -772,22 +772,13 @@ A second reader (a model) agrees with these rows, from the diff. No input or lim
 | `slow-start-…`, `test_paced_swaps.py` | Stricter. Two known losses and `OVER_CEILING` have gone. |
 | `swaps-new-disk-flaps-slowly`, `swaps-new-disk-keeps-losing-its-links` | Stricter. Their `over_ceiling` figures are lower. |
 
-## With an objection for each computer
+## The lead developer's last reading
 
-The lead developer (a model) made these changes.
-
-| test | change |
-| --- | --- |
-| `VetoSweep.NoMisreadingIsDeliveredJustAfterAMendedSplit`, `harsh.short-cuts-1` | Stricter: they must pass. The second does so by its timing. |
-| `harsh.flickering-links-1` | **Gentler.** It passed, and is listed with one needless restart. |
-| `swaps-new-disk-flaps-slowly`, `never-on-three-disks` | **Gentler.** The first is marked with 2 late rejoins and 40 refusals, for 1 and 36. The second is over its ceiling again, with 247 ms for 197. Before the day's fixes they had 3 and 44, and 271 ms. |
-| `test_a_brief_split_through_the_middle…` | Its 60 cuts no longer meet the bug, so it has 15 more. It had stopped at its first breach, and so never met the cuts that fall between frames. Over 50 must now strike, in place of each. |
-| The mutants `nobody-objects` and `nobody-waits-for-a-veto` | They patch the same statements, whose text has changed or now occurs twice. |
-
-### The lead developer's reading of others' last changes
+The lead developer, a model, made only the first of these changes.
 
 | change | ruling |
 | --- | --- |
+| The mutant `nobody-waits-for-a-veto` names more text, since its statement now occurs twice | It removes the same statement, and the same test catches it. |
 | Both checkers' `refused`, for a leaver that a fault has put out | Gentler, and excused. It covers only the reason `excluded`, at a leaver that was not correct throughout the last 20 ms. |
 | `test_links_and_empty_folders_travel…` | As strict for the verdict and the file's name, and it has one more case. Gentler in that one message need not name its seed. |
 | The marks that went with the choice of cables | Stricter. |

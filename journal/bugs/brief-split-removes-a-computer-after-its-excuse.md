@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model that wrote none of the code).
 
-**How it shows.** A cut of 0.2 ms with 25 of Kestrel-9's nodes behind it gets a computer removed 23 ms later, in about one phase of a hundred. Only 20 ms are excused.
+**How it shows.** A cut of 0.2 ms with 25 of Kestrel-9's nodes behind it gets a computer removed 23 ms later, in about one phase of ten. Only 20 ms are excused.
 
 **Cause.** Those nodes' vetoes, stands and pleas keep the log from being confirmed for 8.5 ms. The computer has then given its log up, and can say goodbye only after a snapshot, which takes 15 ms. So seven silent beats remove it.
 

@@ -14,7 +14,7 @@ A surplus that lasts for 500 ms is also given up, since the other gateway would 
 A tester (a model) then showed that one last-bit error left the standby a frame to claim with, so that an old reading could follow a newer one: `one-last-bit-error-deposes-a-healthy-gateway-and-delivers-a-stale-reading`.
 So an equal frame that waited at a delivery is no ground for a claim, and one that follows within half a gap is taken for a retransmission.
 
-**Still open.** If equal frames always come faster than a delivery takes, the surplus is real, and is given up all the same: `test_equal_frames_that_outpace_a_delivery_are_counted_at_a_late_takeover`.
+**Still open** (equal-frames-are-counted-only-for-500-ms). If equal frames always come faster than a delivery takes, the surplus is real, and is given up all the same: `test_equal_frames_that_outpace_a_delivery_are_counted_at_a_late_takeover`.
 Without that limit any miscount would last for good, and double a reading at a takeover hours later. The time of each reading's frame on the main bus would settle it, but the stack does not give that.
 
 **Cost.** If the active gateway missed an equal frame just before it failed, the standby makes that one up with a frame that has crossed. The count is right, but the checker went by the frames' times and called it a repeat, in 1 of 1,000 runs with several faults.

@@ -231,7 +231,6 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, tmp_path):
     assert failures_after(kestrel, tmp_path, scenario) == {}
 
 
-@pytest.mark.over_ceiling(telemetry=246_500)
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, expect_known, tmp_path):
     """No bus could copy it in the 200 ms within which dh-a must rejoin."""
     scenario = """duration_s = 1.8

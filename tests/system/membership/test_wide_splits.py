@@ -21,16 +21,13 @@ def test_a_mended_split_excludes_nobody_on_the_majoritys_side(simulate, history_
 
 @pytest.mark.known_failure("its goodbye waits for a snapshot", "membership/correct-removed")
 def test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse(simulate, root, tmp_path):
-    cuts = [(29.73 + 2.5 * (step % 10), 7200264 + step // 10) for step in range(60)]
-    cuts += [(29.7 + 0.05 * step, 7200264) for step in range(15)]
-    summaries = []
-    for at_ms, seed in cuts:
-        scenario = write_scenario(tmp_path, 0.13, fault("split", at_ms, side=HALF, for_ms=0.2), seed=seed)
-        summaries.append(simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False))
-    # Some cuts fall between frames.
-    assert sum(summary["exclusions"] > 0 for summary in summaries) > 50
-    with known_breach():
-        assert not any(summary["promises"]["membership"]["breaches"] for summary in summaries)
+    for step in range(60):
+        split = fault("split", 29.73 + 2.5 * (step % 10), side=HALF, for_ms=0.2)
+        scenario = write_scenario(tmp_path, 0.13, split, seed=7200264 + step // 10)
+        summary = simulate(root / "vehicles/kestrel-9.toml", scenario, judged=False)
+        assert summary["exclusions"] > 0
+        with known_breach():
+            assert summary["promises"]["membership"]["breaches"] == 0
 
 
 def test_a_split_in_a_long_burst_restarts_nothing(simulate, tmp_path):
