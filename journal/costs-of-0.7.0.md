@@ -19,4 +19,6 @@ So runs with separate processes are about a sixth slower, and the others show no
 
 Its load is 78.9% of each bus in both versions, in 5 s without faults. The times of `analyze --proof` are the same in both, to the nanosecond.
 The bound for attitude in the model `all` has risen, and is among the [known issues](../docs/known-issues.md#proofs).
+With `reaction_us = 50`, which a Cortex-M4 needs, attitude was proved at 1.91 ms, and is no longer proved, at 2.22.
+The adversary's 64 climbs with one bus out find 4.63 ms, for 3.80.
 A sensor needed 64 kB of flash in 0.6.0. [Figures](../docs/figures.md#cost-on-a-cortex-m4) has today's size.
