@@ -5,6 +5,7 @@
 
 Further arguments go to `kestrel campaign`.
 Exit status: 0 if no failure is new, 1 if one is, and 2 if a campaign did not finish.
+With --allow-chance, runs that lose only time or a member may fail anew, if about as many are cured.
 """
 
 import json
@@ -20,12 +21,17 @@ from builds import Build, digest, parser_for_two_builds
 
 TOTALS = "failed_runs", "group_restarts", "exclusions", "misled", "max_removal_within_bound_us"
 SEEDS_SHOWN = 20
+# Any change of timing flips marginal runs of these both ways.
+MARGINAL = "timeliness/", "membership/", "recovery/", "order/needless-", "no_silent_failure/needless-"
 
 
 @dataclass(frozen=True)
 class Campaign:
     summary: dict[str, Any]
     seeds_failing: defaultdict[str, set[int]]  # by "promise/check"
+
+    def failed_seeds(self) -> set[int]:
+        return set().union(*self.seeds_failing.values())
 
 
 def run_campaign(build: Build, arguments: list[str], jobs: int) -> Campaign:
@@ -67,13 +73,34 @@ def report(old: Campaign, new: Campaign) -> bool:
     return worse
 
 
+def is_worse_than_chance(old: Campaign, new: Campaign) -> bool:
+    wrong = sorted(
+        check
+        for check, seeds in new.seeds_failing.items()
+        if not check.startswith(MARGINAL) and seeds - old.seeds_failing[check]
+    )
+    if wrong:
+        print("No chance explains", ", ".join(wrong))
+    cured, added = len(old.failed_seeds() - new.failed_seeds()), len(new.failed_seeds() - old.failed_seeds())
+    # A sign test: a change that is no worse passes two standard deviations about 39 times in 40.
+    worse = added - cured > 2 * (added + cured) ** 0.5
+    print(
+        f"{added} runs fail anew and {cured} are cured, which is {'' if worse else 'no '}worse than chance."
+    )
+    return worse or bool(wrong)
+
+
 def main() -> int:
-    options, arguments = parser_for_two_builds(__doc__).parse_known_args()
+    parser = parser_for_two_builds(__doc__)
+    parser.add_argument("--allow-chance", action="store_true", help="see above")
+    options, arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
         builds = (
             Build.copy(vars(options)[side], Path(scratch, side), options.cache) for side in ("old", "new")
         )
-        return int(report(*(run_campaign(build, arguments, options.jobs) for build in list(builds))))
+        old, new = (run_campaign(build, arguments, options.jobs) for build in list(builds))
+    any_is_new = report(old, new)
+    return int(is_worse_than_chance(old, new) if options.allow_chance else any_is_new)
 
 
 if __name__ == "__main__":

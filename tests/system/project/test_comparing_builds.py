@@ -57,3 +57,20 @@ def test_new_failures_are_listed_by_check_and_seed(compare, six, tmp_path):
     (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 49.9\n")
     result = compare("compare_failures", f'$real campaign {tmp_path}/slow.toml "${{@:3}}"', *campaign)
     assert result.returncode == 1 and "added timeliness/accept-time: 7 8\n" in result.stdout, result.stderr
+
+
+def test_chance_explains_a_few_late_runs_but_not_many(compare, six, tmp_path):
+    (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 49.9\n")
+    slow = f'$real campaign {tmp_path}/slow.toml "${{@:3}}"'
+    campaign = six, "--seed", 7, "--duration", 0.3, "--kinds", "flip", "--allow-chance", "--seeds"
+    assert compare("compare_failures", slow, *campaign, 2).returncode == 0
+    many = compare("compare_failures", slow, *campaign, 8)
+    assert many.returncode == 1 and "0 are cured, which is worse than chance" in many.stdout
+
+
+def test_chance_explains_no_wrong_answer(compare, six):
+    campaign = six, "--seeds", 1, "--duration", 0.3, "--kinds", "flip", "--allow-chance"
+    wrong = '{"run":0,"promise":"agreement","check":"duplicate"}'
+    shell = f"""$real "$@"; out=${{!#}}; sed -i 's|"failures":\\[|&{wrong}|' ${{out#*=}}/shard-*.jsonl"""
+    result = compare("compare_failures", shell, *campaign)
+    assert result.returncode == 1 and "No chance explains agreement/duplicate" in result.stdout, result.stderr
