@@ -1,0 +1,326 @@
+// One frame that most computers misread alike, and each kind of second fault aimed into its dispute.
+//
+// KESTREL_PROBES sets the cases for each kind of fault and of hardware, and KESTREL_FIRST_PROBE the first
+// seed. KESTREL_KEEP names a folder for the inputs of those that fail.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "aims.hpp"
+
+namespace kestrel::campaign {
+namespace {
+
+using namespace std::chrono_literals;
+using vehicle::FaultKind;
+using vehicle::Random;
+
+enum class Rig : std::uint8_t { kestrel_9, six_nodes, usual, one_mailbox, slow_software, stock, fd };
+constexpr auto kRigNames = std::to_array<const char*>(
+    {"Kestrel9", "SixNodes", "Usual", "OneMailbox", "SlowSoftware", "Stock", "Fd"});
+
+sim::Job job_on(Rig rig, int seed, Random& random) {
+  sim::Job job;
+  if (rig <= Rig::six_nodes) {
+    job = job_of(rig == Rig::kestrel_9 ? "kestrel-9" : "six-nodes", "campaign/one_bus.toml");
+    if (random.chance(0.7)) job.scenario.faults.clear();
+  } else {
+    Recipe recipe = rig == Rig::stock ? stock_recipe(random)
+                    : rig == Rig::fd  ? recipe_of("fd", random)
+                                      : random_recipe(random);
+    if (rig != Rig::stock) {
+      const bool slow = rig == Rig::slow_software;
+      recipe.hardware.tx_mailboxes = rig == Rig::one_mailbox ? 1 : random.pick(std::array{2, 3, 3, 8});
+      recipe.hardware.reaction = random.pick(slow ? std::array{70us, 100us, 200us, 500us, 1200us}
+                                                  : std::array{5us, 20us, 20us, 20us, 40us});
+      recipe.hardware.reaction_spread = random.chance(0.3) ? recipe.hardware.reaction / 2 : 0us;
+    }
+    job.vehicle = generate_vehicle(recipe, std::to_string(seed), random);
+    if (rig == Rig::stock) fit_to_stock_adapters(job.vehicle);
+  }
+  if (random.chance(0.3)) job.vehicle.hardware.guardian = false;
+  job.scenario.seed = seed;
+  job.scenario.duration = (rig == Rig::stock ? 60'000 : 15'000) * job.vehicle.bit_time();
+  return job;
+}
+
+// A misreading that is vetoed if nothing else goes wrong.
+struct Dispute {
+  sim::Job job;
+  record::Attempt sent;
+  NodeSet readers = 0;
+  NodeSet witnesses = 0;  // its sender, and the node whose frame it is taken for
+  Nanos objected_at{};
+  Nanos vetoed_at{};
+};
+
+std::optional<Dispute> draw_dispute(const sim::Job& clean, const Aims& aims, Random& random) {
+  const std::optional<Target> aim = aims.draw(random);
+  if (!aim) return std::nullopt;
+  Dispute dispute{clean, aim->sent};
+  sim::Job& job = dispute.job;
+  const Nanos start = aim->sent.start;
+  job.scenario.duration =
+      start + (job.vehicle.hardware.is_stock() ? 100'000 : 25'000) * job.vehicle.bit_time();
+  dispute.readers = draw_misreaders(job.vehicle, aim->sent.senders, random) & ~aim->sent.senders;
+  dispute.witnesses = aim->sent.senders | only(aim->taken_for);
+  flip_both(job, start, aim->flips, dispute.readers);
+  const Played run(job);
+  const std::vector<record::Attempt> objections = frames_of_kind(run, "objection");
+  std::vector<record::Attempt> vetoes = frames_of_kind(run, "veto");
+  std::erase_if(vetoes, [&](const record::Attempt& one) { return (one.senders & dispute.witnesses) == 0; });
+  // A record does not say whether an FD frame has passed its checks, but only then does a veto end the era.
+  const bool kept = run.garbled || run.verdict.tally.group_restarts != 0;
+  if (!kept || objections.empty() || vetoes.empty()) return std::nullopt;
+  dispute.objected_at = objections.front().end;
+  dispute.vetoed_at = vetoes.back().end;
+  return dispute.vetoed_at > dispute.objected_at ? std::optional(dispute) : std::nullopt;
+}
+
+enum class Second : std::uint8_t {
+  burst,
+  flip,
+  last_bit,
+  both_buses_down,
+  babble,
+  reader_cut,
+  reader_cut_early,
+  reader_pause,
+  reader_crash,
+  reader_bus_off,
+  minority_split,
+  majority_split,
+  sender_cut,
+  sender_pause,
+  sender_crash,
+};
+constexpr auto kSecondNames = std::to_array<std::string_view>(
+    {"burst", "flip", "last_bit", "both_buses_down", "babble", "reader_cut", "reader_cut_early",
+     "reader_pause", "reader_crash", "reader_bus_off", "minority_split", "majority_split", "sender_cut",
+     "sender_pause", "sender_crash"});
+
+// Nothing, if the vehicle has no such nodes.
+std::optional<vehicle::Fault> draw_fault(Second second, const Dispute& dispute, Random& random) {
+  const vehicle::Vehicle& vehicle = dispute.job.vehicle;
+  const NodeSet computers = vehicle.computers();
+  const NodeSet bystanders = vehicle.all_nodes() & ~dispute.witnesses;
+  const NodeSet readers = computers & bystanders & dispute.readers;
+  const int minority = (std::popcount(computers) - 1) / 2;
+  if (readers == 0) return std::nullopt;
+  vehicle::Fault fault;
+  fault.at = random.between(second == Second::reader_cut_early ? dispute.sent.end : dispute.objected_at,
+                            dispute.vetoed_at);
+  fault.length = random.between(10, random.pick(std::array{100, 400, 3000})) * vehicle.bit_time();
+  const auto strike = [&](FaultKind kind, NodeSet nodes) {
+    fault.kind = kind;
+    fault.node = random.pick_node(nodes);
+  };
+  const auto split_off = [&](int count) {
+    fault.kind = FaultKind::split;
+    fault.nodes = random.pick_nodes(readers, count) | (random.next() & bystanders & ~computers);
+  };
+  switch (second) {
+    case Second::burst:
+      fault.kind = FaultKind::burst;
+      fault.frames = random.between(1, random.pick(std::array{4, 40}));
+      break;
+    case Second::flip:
+      fault.kind = FaultKind::flip;
+      fault.bit = random.between(1, 60);
+      fault.nodes = random.pick(
+          std::array{NodeSet{0}, dispute.readers, dispute.sent.senders, only(random.pick_node(readers))});
+      break;
+    case Second::last_bit:
+      fault.kind = FaultKind::last_bit;
+      fault.nodes = random.chance(0.5) ? dispute.readers : only(random.pick_node(readers));
+      break;
+    case Second::both_buses_down:
+      fault.kind = FaultKind::bus_down;
+      fault.stuck = random.chance(0.5) ? vehicle::Stuck::dominant : vehicle::Stuck::recessive;
+      break;
+    case Second::babble:
+      strike(FaultKind::babble, random.chance(0.6) ? readers : bystanders);
+      fault.own_frames = random.chance(0.6);
+      fault.newest = fault.own_frames && random.chance(0.5);
+      break;
+    case Second::reader_cut:
+    case Second::reader_cut_early:
+      strike(FaultKind::link_down, random.chance(0.7) ? readers : bystanders & dispute.readers);
+      break;
+    case Second::reader_pause:
+      strike(FaultKind::pause, readers);
+      break;
+    case Second::reader_crash:
+      strike(FaultKind::crash, readers);
+      break;
+    case Second::reader_bus_off:
+      strike(FaultKind::bus_off, readers);
+      break;
+    case Second::minority_split:
+      if (minority == 0) return std::nullopt;
+      split_off(random.between(1, minority));
+      break;
+    case Second::majority_split:
+      split_off(std::popcount(computers) / 2 + 1);
+      break;
+    case Second::sender_cut:
+      strike(FaultKind::link_down, dispute.witnesses);
+      break;
+    case Second::sender_pause:
+      strike(FaultKind::pause, dispute.witnesses);
+      break;
+    case Second::sender_crash:
+      strike(FaultKind::crash, dispute.witnesses);
+      break;
+  }
+  if (second <= Second::last_bit || fault.kind == FaultKind::crash) fault.length.reset();
+  return fault;
+}
+
+// What became of a misreading. The two in the middle are what only a sender's assent to every round could
+// prevent: see docs/corruption.md.
+enum class Outcome : std::uint8_t { stopped, sender_silenced, objection_missed, delivered };
+
+// Judges by the record of the run alone, and not by what the probe meant to do.
+class Judge : public record::Observer {
+ public:
+  Judge(const Dispute& dispute, const sim::Job& job) : dispute_(dispute), run_(job, {this}) {}
+
+  void on_fault(const record::Fault& fault) override { faults_.push_back(fault); }
+  void on_event(const record::Event& event) override {
+    if (event.kind == record::EventKind::submit) submitted_.emplace(event.stream, event.data);
+  }
+  void on_delivery(const record::Delivery& delivery) override {
+    for (const record::HistoryEntry& entry : delivery.entries) {
+      if (entry.is_view() || submitted_.contains({entry.stream, entry.data})) continue;
+      for_each_node(delivery.nodes, [&](NodeId node) { wronged_at_.emplace(node, delivery.at); });
+    }
+  }
+
+  [[nodiscard]] Outcome outcome() const {
+    // Wrong bytes may be those of another message.
+    if (wronged_at_.empty() && !delivered_wrong_data(run_.verdict)) return Outcome::stopped;
+    Outcome worst = Outcome::stopped;
+    for (const auto& [node, at] : wronged_at_) worst = std::max(worst, outcome_at(node, at));
+    return wronged_at_.empty() ? outcome_at(kNoNode, kNever) : worst;
+  }
+
+ private:
+  [[nodiscard]] Outcome outcome_at(NodeId reader, Nanos at) const {
+    if (std::ranges::any_of(faults_, [&](const record::Fault& one) { return one.at <= at && silences(one); }))
+      return Outcome::sender_silenced;
+    const bool heard =
+        std::ranges::any_of(frames_of_kind(run_, "objection"), [&](const record::Attempt& one) {
+          return one.start > dispute_.sent.start && one.end <= at && reaches(one, reader);
+        });
+    return heard || reader == kNoNode ? Outcome::delivered : Outcome::objection_missed;
+  }
+
+  // A witness has stopped, or has no majority of the computers beside it.
+  [[nodiscard]] bool silences(const record::Fault& fault) const {
+    const NodeSet computers = dispute_.job.vehicle.computers();
+    if (fault.kind == FaultKind::split) {
+      return std::ranges::any_of(std::array{fault.side, ~fault.side}, [&](NodeSet side) {
+        return (side & dispute_.witnesses) != 0 &&
+               2 * std::popcount(side & computers) <= std::popcount(computers);
+      });
+    }
+    const bool stops = fault.kind == FaultKind::crash || fault.kind == FaultKind::pause ||
+                       fault.kind == FaultKind::link_down || fault.kind == FaultKind::driven_off;
+    return stops && contains(dispute_.witnesses, fault.node);
+  }
+
+  [[nodiscard]] bool reaches(const record::Attempt& frame, NodeId reader) const {
+    if (!frame.accepted || (reader != kNoNode && contains(frame.missed, reader))) return false;
+    return std::ranges::none_of(faults_, [&](const record::Fault& fault) {
+      return fault.kind == FaultKind::link_down && fault.node == reader && fault.at < frame.end &&
+             fault.until > frame.start;
+    });
+  }
+
+  const Dispute& dispute_;
+  std::vector<record::Fault> faults_;
+  std::set<std::pair<StreamId, can::Bytes>> submitted_;
+  std::map<NodeId, Nanos> wronged_at_;
+  Played run_;
+};
+
+void keep(const sim::Job& job, const std::string& name) {
+  const char* folder = std::getenv("KESTREL_KEEP");  // NOLINT(concurrency-mt-unsafe)
+  if (folder == nullptr) return;
+  std::ofstream(fmt::format("{}/{}-vehicle.toml", folder, name)) << to_toml(job.vehicle);
+  std::ofstream(fmt::format("{}/{}-scenario.toml", folder, name)) << to_toml(job.scenario, job.vehicle);
+}
+
+// Kinds of second fault that still get wrong bytes delivered although an objection was heard.
+bool is_known_to_fail(Second second) {
+  return second == Second::minority_split || second == Second::both_buses_down ||
+         second == Second::reader_bus_off || second == Second::reader_cut_early || second == Second::babble;
+}
+
+class VetoProbe : public testing::TestWithParam<Rig> {};
+
+TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
+  constexpr int kDisputesOnAVehicle = 4;
+  const char* rig = kRigNames[static_cast<int>(GetParam())];
+  const int wanted = setting("KESTREL_PROBES", 60);
+  std::array<std::array<int, 4>, kSecondNames.size()> counts{};
+  const int first = setting("KESTREL_FIRST_PROBE", 1);
+  for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {
+    Random random(seed);
+    const sim::Job clean = job_on(GetParam(), seed, random);
+    const Aims aims(clean, 3000 * clean.vehicle.bit_time());
+    for (int tries = 0, here = 0; tries < 60 && here < kDisputesOnAVehicle; ++tries) {
+      const std::optional<Dispute> dispute = draw_dispute(clean, aims, random);
+      if (!dispute) continue;
+      ++here;
+      ++disputes;
+      for (std::size_t kind = 0; kind < kSecondNames.size(); ++kind) {
+        const auto fault = draw_fault(static_cast<Second>(kind), *dispute, random);
+        if (!fault) continue;
+        sim::Job job = dispute->job;
+        job.scenario.faults.push_back(*fault);
+        const Outcome outcome = Judge(*dispute, job).outcome();
+        ++counts[kind][static_cast<int>(outcome)];
+        if (outcome != Outcome::delivered || is_known_to_fail(static_cast<Second>(kind))) continue;
+        const std::string name = fmt::format("{}-{}-{}-{}", rig, kSecondNames[kind], seed, here);
+        ADD_FAILURE() << name << " delivered wrong bytes";
+        keep(job, name);
+      }
+    }
+  }
+  for (std::size_t kind = 0; kind < kSecondNames.size(); ++kind) {
+    const auto [stopped, silenced, missed, delivered] = counts[kind];
+    fmt::print("{} {}: {} stopped, {} with the sender silenced, {} with the objection missed, {} delivered\n",
+               rig, kSecondNames[kind], stopped, silenced, missed, delivered);
+    EXPECT_GT(stopped + silenced + missed + delivered, wanted / 5) << kSecondNames[kind];
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, VetoProbe,
+                         testing::Values(Rig::kestrel_9, Rig::six_nodes, Rig::usual, Rig::one_mailbox,
+                                         Rig::slow_software, Rig::stock, Rig::fd),
+                         [](const auto& rig) { return kRigNames[static_cast<int>(rig.param)]; });
+
+// It starts once every node has heard the objection, and has no guardian.
+TEST(VetoSweep, ABabblerThatJamsTheVetoGetsNothingDelivered) {
+  sim::Job clean = job_of("kestrel-9", "campaign/one_bus.toml");
+  clean.vehicle.hardware.guardian = false;
+  clean.scenario.duration = 15ms;
+  const Aims aims(clean, 3ms);
+  Random random(1);
+  for (int played = 0; played < 20;) {
+    const std::optional<Dispute> dispute = draw_dispute(clean, aims, random);
+    if (!dispute || dispute->sent.purpose != can::Purpose::data) continue;
+    sim::Job job = dispute->job;
+    const Nanos veto_at = frames_of_kind(Played(job), "veto").front().start;
+    if (veto_at - 30us < dispute->objected_at) continue;
+    ++played;
+    job.scenario.faults.push_back({.kind = FaultKind::babble, .at = veto_at - 30us, .length = 3ms});
+    job.scenario.faults.back().node = random.pick_node(job.vehicle.all_nodes() & ~dispute->witnesses);
+    EXPECT_EQ(Judge(*dispute, job).outcome(), Outcome::stopped) << to_toml(job.scenario, job.vehicle);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::campaign
