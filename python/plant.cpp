@@ -3,6 +3,7 @@
 #include <kestrel.hpp>
 
 #include "callback.hpp"
+#include "heap.hpp"
 
 namespace py = pybind11;
 
@@ -59,6 +60,7 @@ void define_plant(py::module_& module) {
           py::arg("condition"), py::arg("what"));
   module.def("run_plant", [](py::object plant) {
     PlantForwarder forwarder(std::move(plant));
+    settle_addresses();
     return run(forwarder);
   });
 }

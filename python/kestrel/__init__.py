@@ -50,3 +50,6 @@ if "KESTREL_NODE" in os.environ or "KESTREL_PLANT" in os.environ:
     import_module("kestrel._stray").watch()  # a thread may fail before `run`
 if _launcher := os.environ.pop("KESTREL_FORK_FOR", None):
     import_module("kestrel._fork_server").offer(int(_launcher))
+# A tracer of allocations puts back the allocator that it found when it stops.
+if "KESTREL_LAYOUT" in os.environ and not import_module("_tracemalloc").is_tracing():
+    import_module("kestrel._core").fix_addresses()

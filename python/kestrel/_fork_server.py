@@ -76,11 +76,11 @@ def serve(launcher: int) -> None:
     redirect([os.open(os.devnull, os.O_WRONLY) for _ in range(2)])
     gc.freeze()  # or each node's first collection would copy every page
     while request := os.read(LINK, LONGEST_REQUEST):
-        name, stamp, output, errors, *arguments = map(os.fsdecode, request.split(b"\0"))
+        name, layout, stamp, output, errors, *arguments = map(os.fsdecode, request.split(b"\0"))
         outputs = [os.open(path, os.O_WRONLY) for path in (output, errors)]
         if fork_for(launcher):
             redirect(outputs)
-            os.environ.update(KESTREL_NODE=name, KESTREL_STAMP=stamp)
+            os.environ.update(KESTREL_NODE=name, KESTREL_LAYOUT=layout, KESTREL_STAMP=stamp)
             sys.orig_argv[len(sys.orig_argv) - len(sys.argv) + 1 :] = arguments
             sys.argv[1:] = arguments
             return

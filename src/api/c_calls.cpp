@@ -5,6 +5,7 @@
 #include "failure.hpp"
 #include "link/late_states.hpp"
 #include "node/stray_failure.hpp"
+#include "node/whose_code.hpp"
 #include "vehicle/rounding.hpp"
 
 namespace {
@@ -37,6 +38,7 @@ int fail(kestrel_result result, const std::exception& error) {
 
 template <class Call>
 std::invoke_result_t<Call> guarded(Call call) noexcept {
+  const kestrel::node::Running running(kestrel::node::Code::kestrels);
   const kestrel::vehicle::Rounding nearest(FE_TONEAREST);
   try {
     return call();

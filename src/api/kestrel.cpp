@@ -28,6 +28,7 @@ void report_late_checks(int status, void* /*unused*/) {
 
 template <class Lasting>
 int exit_status_of(auto& program, auto serve) {
+  const node::Running running(node::Code::kestrels);
   // Never freed, since the program's destructor may come at exit.
   static auto* const kHosts = new std::list<Lasting>;
   Lasting& lasting = kHosts->emplace_back(program);

@@ -43,7 +43,7 @@ struct EndedHost final : node::Host {
 
 class LastingNode final : public node::Interposer {
  public:
-  explicit LastingNode(node::Application& program) : Interposer(program), program_(program) {}
+  explicit LastingNode(node::Application& program) : Interposer(program), program_{&program} {}
 
   void end(bool failed) {
     ended_.failed = failed;
@@ -54,27 +54,28 @@ class LastingNode final : public node::Interposer {
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return ended_.vehicle(); }
   [[nodiscard]] Nanos now() const override { return ended_.last_time = host().now(); }
   void before_start() override {
+    const node::Running running(node::Code::kestrels);
     ended_.last_vehicle = host().vehicle();
     ended_.last_self = host().self();
     ended_.last_life = host().life();
   }
   void on_entries(node::Position first, std::span<const node::Entry> entries) override {
     ended_.last_time = host().now();
-    program_.on_entries(first, entries);
+    program_->on_entries(first, entries);
   }
-  [[nodiscard]] bool ignores(StreamId stream) override { return program_.ignores(stream); }
-  void expect(StreamId stream) const override { program_.expect(stream); }
-  [[nodiscard]] bool splits_batches() const override { return program_.splits_batches(); }
+  [[nodiscard]] bool ignores(StreamId stream) override { return program_->ignores(stream); }
+  void expect(StreamId stream) const override { program_->expect(stream); }
+  [[nodiscard]] bool splits_batches() const override { return program_->splits_batches(); }
   [[nodiscard]] bool is_own(StreamId /*stream*/) const override { return false; }
   void on_alarm() override {}
 
-  node::Application& program_;
+  node::Into<node::Code::programs, node::Application> program_;
   mutable EndedHost ended_;
 };
 
 class LastingPlant final : public node::Plant, node::PlantHost {
  public:
-  explicit LastingPlant(node::Plant& program) : program_(program) {}
+  explicit LastingPlant(node::Plant& program) : program_{&program} {}
 
   void end(bool /*failed*/) { host_ = nullptr; }
 
@@ -84,11 +85,11 @@ class LastingPlant final : public node::Plant, node::PlantHost {
     vehicle_ = host.vehicle();
     seed_ = host.seed();
     now_ = host.now();
-    program_.on_start(*this);
+    program_->on_start(*this);
   }
   void on_step(Nanos span) override {
     now_ = host_->now();
-    program_.on_step(span);
+    program_->on_step(span);
   }
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }
@@ -106,7 +107,7 @@ class LastingPlant final : public node::Plant, node::PlantHost {
     if (!condition) node::note_stray_failure(what);
   }
 
-  node::Plant& program_;
+  node::Into<node::Code::programs, node::Plant> program_;
   node::PlantHost* host_ = nullptr;
   vehicle::Vehicle vehicle_;
   std::uint64_t seed_ = 0;

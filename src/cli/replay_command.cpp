@@ -5,6 +5,7 @@
 #include "cli/outputs.hpp"
 #include "cli/run_arguments.hpp"
 #include "disk/damage.hpp"
+#include "link/layout.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "sim/admission.hpp"
@@ -52,6 +53,8 @@ void name_doubts(std::span<const sim::RecordedPart> parts) {
     if (part.provenance.version != provenance::version())
       doubts.insert("another version of Kestrel recorded it");
     if (part.inexact) doubts.insert("a real signal, disk or client had a part in it");
+    if (!programs_in(part.job.vehicle).empty() && !link::can_fix_addresses())
+      doubts.insert("this machine gives programs other addresses in each run");
     if (!part.finished)
       doubts.insert(fmt::format("its record breaks off at {:.3f} s", Seconds(part.to).count()));
     for (const record::Input& program : provenance::programs_of(part.job.vehicle)) {

@@ -22,12 +22,19 @@ Description read_description(const std::filesystem::path& folder) {
       throw vehicle::InputError("its description cannot be unpacked in " + folder.parent_path().string());
   }
   for (const pugi::xml_node variable : root.child("ModelVariables")) {
-    if (variable.attribute("variability").value() != std::string_view("tunable")) continue;
-    // FMI 2 has it on the element of the type.
-    const pugi::xml_attribute start = variable.select_node("@start | */@start").attribute();
-    const double number = start.value() == std::string_view("true") ? 1 : start.as_double();
+    // FMI 2 has the type, and the start, on an element within.
+    const pugi::xml_node typed =
+        description.version == 2 ? variable.select_node("*[not(self::Annotations)]").node() : variable;
+    const std::string type = typed.name();
+    const Identity identity{type == "Enumeration" ? "Integer" : type,
+                            variable.attribute("valueReference").as_uint()};
     for (const pugi::xpath_node name : variable.select_nodes("@name | Alias/@name"))
-      description.starts[name.attribute().value()] = number;
+      description.identities[name.attribute().value()] = identity;
+    const pugi::xml_attribute start = typed.attribute("start");
+    if (start.empty()) continue;
+    const std::string_view text = start.value();
+    description.starts[identity] =
+        text.find("true") != std::string_view::npos ? 1 : std::strtold(start.value(), nullptr);
   }
   return description;
 }

@@ -19,6 +19,16 @@ namespace kestrel::fmu {
 
 using vehicle::InputError;
 
+namespace {
+
+// Each would undo the other.
+[[noreturn]] void refuse_twice(std::string_view what, std::string_view one, std::string_view other) {
+  throw InputError(
+      fmt::format("the {} {:?} and {:?} set the same variable; leave one out", what, one, other));
+}
+
+}  // namespace
+
 Workspace::Workspace()
     : path_(std::filesystem::absolute(std::filesystem::temp_directory_path()) / "kestrel-fmu-XXXXXX") {
   os::checked(::mkdtemp(path_.data()) != nullptr ? 0 : -1, path_.c_str());
@@ -29,12 +39,11 @@ Workspace::~Workspace() {
   std::filesystem::remove_all(path_, ignored);
 }
 
-Plant::Plant(const vehicle::Plant& declared, const Workspace& workspace)
+Plant::Plant(const vehicle::Plant& declared, const std::filesystem::path& unpacked)
     : declared_(declared), inputs_(declared.inputs) {
   using enum Variable::Use;
-  unpack(declared.program[0], workspace.path());
-  Description description = read_description(workspace.path());
-  model_ = load(workspace.path(), description.version);
+  Description description = read_description(unpacked);
+  model_ = load(unpacked, description.version);
   const vehicle::Fmu& fmu = declared.fmu.value();
   for (const std::string& name : fmu.variables) {
     variables_.push_back(variables_.size() < declared.inputs
@@ -44,12 +53,21 @@ Plant::Plant(const vehicle::Plant& declared, const Workspace& workspace)
   if (!declared.fixed_step && !model_->takes_any_step()) throw InputError("it needs fixed_step = true");
   model_->load_binary();
   model_->instantiate();
-  for (const auto& [name, number] : fmu.parameters) {
-    find(name, initial, "is no parameter, and has no start value").set(number);
-    description.starts[name] = static_cast<double>(number);
+  std::map<Identity, const vehicle::Parameter*> given;
+  for (const vehicle::Parameter& parameter : fmu.parameters) {
+    find(parameter.name, initial, "is no parameter, and has no start value").set(parameter.value);
+    const Identity& identity = description.identities.at(parameter.name);
+    const vehicle::Parameter& first = *given.emplace(identity, &parameter).first->second;
+    if (first.value != parameter.value) refuse_twice("parameters", first.name, parameter.name);
+    description.starts[identity] = parameter.value;
   }
+  std::map<Identity, std::size_t> mapped;
   for (std::size_t index = 0; index < inputs_.size(); ++index) {
-    if (variables_[index].use == tunable) inputs_[index] = description.starts[fmu.variables[index]];
+    const Identity& identity = description.identities.at(fmu.variables[index]);
+    if (const std::size_t first = mapped.emplace(identity, index).first->second; first != index)
+      refuse_twice("inputs", declared.values[first], declared.values[index]);
+    own_values_.push_back(variables_[index].use == tunable ? description.starts[identity] : 0);
+    inputs_[index] = static_cast<double>(own_values_.back());
   }
 }
 
@@ -80,7 +98,9 @@ void Plant::on_start(node::PlantHost& host) {
 
 void Plant::pass_on(std::size_t input) {
   const double number = host_->read(declared_.values[input]);
-  if (std::exchange(inputs_[input], number) != number) variables_[input].set(number);
+  if (std::exchange(inputs_[input], number) == number) return;
+  const long double own = own_values_[input];
+  variables_[input].set(number == static_cast<double>(own) ? own : number);
 }
 
 void Plant::on_step(Nanos span) {
@@ -112,7 +132,8 @@ void require_usable(const vehicle::Plant& declared) {
     for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(nowhere.get(), output);
     os::unwrap_output();
     try {
-      const Plant tried(declared, workspace);
+      unpack(declared.program[0], workspace.path());
+      const Plant tried(declared, workspace.path());
       std::_Exit(0);
     } catch (const std::exception& error) {
       ::dprintf(answer.get(), "%s", error.what());

@@ -22,8 +22,8 @@ class Workspace {
 
 class Plant final : public node::Plant {
  public:
-  // Throws vehicle::InputError unless the FMU suits the declaration, and can be instantiated.
-  Plant(const vehicle::Plant& declared, const Workspace& workspace);
+  // Throws vehicle::InputError unless the FMU in that folder suits the declaration, and can be instantiated.
+  Plant(const vehicle::Plant& declared, const std::filesystem::path& unpacked);
 
   // Before the start, a parameter has its own value, and any other input 0.
   [[nodiscard]] const std::vector<double>& inputs() const { return inputs_; }
@@ -39,8 +39,9 @@ class Plant final : public node::Plant {
 
   const vehicle::Plant& declared_;
   std::unique_ptr<Model> model_;
-  std::vector<Variable> variables_;  // by the plant's values
-  std::vector<double> inputs_;       // as the FMU has them
+  std::vector<Variable> variables_;      // by the plant's values
+  std::vector<double> inputs_;           // as the FMU has them
+  std::vector<long double> own_values_;  // of the inputs, with all the bits of a large whole number
   node::PlantHost* host_ = nullptr;
 };
 

@@ -65,9 +65,9 @@ int ForkServer::connect() const {
   return kForkLink;
 }
 
-std::optional<os::Child> ForkServer::fork(const vehicle::Node& node, const ProgramLog& log) {
+std::optional<os::Child> ForkServer::fork(const vehicle::Node& node, Layout layout, const ProgramLog& log) {
   if (!link_ || contents_of(script_) != text_) return std::nullopt;
-  std::string request = node.name;
+  std::string request = node.name + '\0' + std::to_string(layout);
   for (const std::string& path : log.paths()) request += '\0' + path;
   for (const std::string& argument : std::span(node.program).subspan(1)) request += '\0' + argument;
   const Adopting adopting;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "link/layout.hpp"
 #include "link/program_log.hpp"
 #include "os/child.hpp"
 #include "vehicle/vehicle.hpp"
@@ -22,7 +23,7 @@ class ForkServer {
   [[nodiscard]] bool was_opened() const { return !script_.empty(); }
 
   // Empty if the node must be started in the ordinary way.
-  std::optional<os::Child> fork(const vehicle::Node& node, const ProgramLog& log);
+  std::optional<os::Child> fork(const vehicle::Node& node, Layout layout, const ProgramLog& log);
 
  private:
   std::optional<os::Child> await_orphan();

@@ -51,6 +51,10 @@ class PlantProcess final : public node::PlantModel {
 
 // The plant's side: runs it until the run is over. Throws LinkError unless a bus started this process, and
 // whatever the plant throws.
-void serve_plant(node::Plant& plant, std::vector<double> resting = {});
+void serve_plant(node::Plant& plant);
+
+// An FMU's process is this program, started afresh with this command and a folder to unpack it in.
+inline constexpr const char* kFmuCommand = "fmu-plant";
+[[noreturn]] void serve_fmu(const std::filesystem::path& workspace);
 
 }  // namespace kestrel::link

@@ -218,6 +218,30 @@ def test_a_parameter_has_its_own_value_before_and_after_a_force(fly, tmp_path, o
     assert [row["area"] for row in rows(tmp_path / "run")[2:18:5]] == [own, 5, own, own]
 
 
+SECOND_NAME = ('start="1"/>', 'start="1"><Alias name="surface"/></Float64>')
+AREA_FORCED = 'duration_s = 0.2\nforce = [{value = "area", to = 5, at_ms = 50, for_ms = 50}]'
+
+
+@pytest.mark.parametrize("edit", [("{ area = 2", "{ surface = 2"), ("{ valve", '{ area = "surface", valve')])
+def test_a_parameter_keeps_the_value_that_it_got_by_its_other_name(fly, tmp_path, edit):
+    fly(3, *TUNABLE_AREA, SECOND_NAME, edit, scenario=AREA_FORCED)
+    assert [row["area"] for row in rows(tmp_path / "run")[2:18:5]] == [2, 5, 2, 2]
+
+
+@pytest.mark.parametrize(
+    "edit", [("{ area = 2", "{ area = 2, surface = 3"), ('"area"]', '"area", "surface"]')]
+)
+def test_two_names_cannot_set_one_variable(fly, edit):
+    assert "set the same variable" in fly(3, *TUNABLE_AREA, SECOND_NAME, edit, status=2).stderr
+
+
+def test_a_whole_parameter_returns_with_all_its_bits(fly, tmp_path):
+    edits = ("{ area", "{ epoch = 1800000000123456789, area"), ('"trouble"]', '"trouble", "epoch"]')
+    fly(3, *edits, scenario=AREA_FORCED.replace("area", "epoch"))
+    printed = re.findall(r"epoch (\d+)", (tmp_path / "run/logs/plant.log").read_text())
+    assert printed == ["1800000000123456789", "5", "1800000000123456789"]
+
+
 @pytest.mark.parametrize("at_ms", [0, 50])
 @pytest.mark.parametrize("to", [0, 3])
 def test_a_force_reaches_a_parameter_and_from_time_0_its_initialization(fly, tmp_path, at_ms, to):
