@@ -8,6 +8,7 @@
 #include "campaign/base.hpp"
 #include "campaign/fault_choice.hpp"
 #include "campaign/placements.hpp"
+#include "campaign/provocations.hpp"
 #include "campaign/trial.hpp"
 #include "vehicle/programs.hpp"
 
@@ -40,11 +41,12 @@ struct Spec {
   bool no_random_faults = false;
   bool stock = false;  // the random vehicles have stock adapters
   bool fd = false;     // they have CAN FD
+  Provocation provoke = Provocation::none;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
-                                   variations, no_random_faults, stock, fd)
+                                   variations, no_random_faults, stock, fd, provoke)
 
 class Suite {
  public:
@@ -103,6 +105,7 @@ class Suite {
   // What goes with any faults that have been drawn.
   void complete(sim::Job& job, std::uint64_t seed) const;
   void draw_any_faults(sim::Job& job, vehicle::Random& random, std::uint64_t seed) const;
+  void draw_provocation(sim::Job& job, vehicle::Random& random, std::uint64_t seed) const;
   void draw_chosen_faults(sim::Job& job, vehicle::Random& random) const;
   [[nodiscard]] std::optional<Nanos> duration() const;
 

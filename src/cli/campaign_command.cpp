@@ -28,45 +28,47 @@ constexpr std::uint64_t kMostSeeds = 1'000'000'000;
 class CampaignCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"VEHICLE", &vehicle_,
-             "A vehicle file, programs included, for every run; otherwise each seed draws its own"},
-            {"SCENARIO", &scenario_, "A scenario for every run, to which the random faults are added"},
-            {"--seeds", &seeds_, "How many runs (default 1000)"},
-            {"--seed", &first_seed_, "The first seed (default 1)"},
-            {"--duration", &duration_s_,
-             "Seconds of each run, filled with faults; otherwise the scenario's, or about 1.5"},
-            {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
-            {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
-            {"--kinds", &kinds_, "Only these kinds of fault, such as crash,pause"},
-            {"--no-random-faults", &spec_.no_random_faults, "Only the scenario and --vary, with each seed"},
-            {"--vary", &variations_,
-             "NAME=LOW..HIGH: each run holds that input of the plant at a value from the range"},
-            baseline_argument(baseline_),
-            {"--stock", &spec_.stock, "Draw vehicles that have stock adapters"},
-            {"--fd", &spec_.fd, "Draw vehicles that have CAN FD, and their data rates"},
-            {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
-            {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
-            {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
-            {"--within-bound", &within_bound_, "Only faults that stay inside the vehicle's [bound]"},
-            {"--proof", &proof_,
-             "Only faults that stay inside the vehicle's [proof]; without a vehicle, ones proved at k = 1, f "
-             "= 1"},
-            {"--exhaustive", &spec_.exhaustive,
-             "In place of seeds: every placement of up to two bit faults and a crash over one round"},
-            {"--every-pair", &spec_.every_pair,
-             "With --exhaustive: pairs at every bit, not only the telling ones"},
-            {"--shard", &shard_, "I/N: run only this part; `kestrel merge` reports on them all"},
-            {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
-            {"--jobs", &options_.workforce.jobs, "Runs at once"},
-            pool_.flag(),
-            pool_.send_argument(),
-            pool_.wait_argument(),
-            {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
-            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
-            min_judged_argument(options_.gate.least_judged),
-            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
-            {"--junit-programs", &options_.programs_junit,
-             "Likewise, but only the failures of your own programs"}};
+    return {
+        {"VEHICLE", &vehicle_,
+         "A vehicle file, programs included, for every run; otherwise each seed draws its own"},
+        {"SCENARIO", &scenario_, "A scenario for every run, to which the random faults are added"},
+        {"--seeds", &seeds_, "How many runs (default 1000)"},
+        {"--seed", &first_seed_, "The first seed (default 1)"},
+        {"--duration", &duration_s_,
+         "Seconds of each run, filled with faults; otherwise the scenario's, or about 1.5"},
+        {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
+        {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
+        {"--kinds", &kinds_, "Only these kinds of fault, such as crash,pause"},
+        {"--provoke", &provoke_, "forks or misreadings: faults that random ones seldom are, in their place"},
+        {"--no-random-faults", &spec_.no_random_faults, "Only the scenario and --vary, with each seed"},
+        {"--vary", &variations_,
+         "NAME=LOW..HIGH: each run holds that input of the plant at a value from the range"},
+        baseline_argument(baseline_),
+        {"--stock", &spec_.stock, "Draw vehicles that have stock adapters"},
+        {"--fd", &spec_.fd, "Draw vehicles that have CAN FD, and their data rates"},
+        {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
+        {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
+        {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
+        {"--within-bound", &within_bound_, "Only faults that stay inside the vehicle's [bound]"},
+        {"--proof", &proof_,
+         "Only faults that stay inside the vehicle's [proof]; without a vehicle, ones proved at k = 1, f "
+         "= 1"},
+        {"--exhaustive", &spec_.exhaustive,
+         "In place of seeds: every placement of up to two bit faults and a crash over one round"},
+        {"--every-pair", &spec_.every_pair,
+         "With --exhaustive: pairs at every bit, not only the telling ones"},
+        {"--shard", &shard_, "I/N: run only this part; `kestrel merge` reports on them all"},
+        {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
+        {"--jobs", &options_.workforce.jobs, "Runs at once"},
+        pool_.flag(),
+        pool_.send_argument(),
+        pool_.wait_argument(),
+        {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
+        {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+        min_judged_argument(options_.gate.least_judged),
+        {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
+        {"--junit-programs", &options_.programs_junit,
+         "Likewise, but only the failures of your own programs"}};
   }
 
   int run() override {
@@ -135,6 +137,12 @@ class CampaignCommand : public Command {
     if (spec_.fd && (!vehicle_.empty() || spec_.exhaustive || proof_ || spec_.stock))
       throw InputError(
           "--fd draws its own vehicles, and takes no vehicle file, --exhaustive, --proof or --stock");
+    spec_.provoke = campaign::provocation_named(provoke_);
+    if (!provoke_.empty() && (spec_.exhaustive || spec_.relentless || spec_.no_random_faults ||
+                              within_bound_ || proof_ || !kinds_.empty()))
+      throw InputError(
+          "--provoke has its own faults, and takes no --exhaustive, --relentless, --no-random-faults, "
+          "--kinds, --within-bound or --proof");
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);
@@ -178,6 +186,7 @@ class CampaignCommand : public Command {
   std::optional<std::uint64_t> first_seed_;
   std::optional<double> duration_s_;
   std::vector<std::string> kinds_;
+  std::string provoke_;
   bool within_bound_ = false;
   bool proof_ = false;
   std::string shard_ = "1/1";

@@ -15,7 +15,9 @@ namespace {
 
 campaign::Spec spec_of(const shard::Merged& merged) {
   try {
-    return merged.job.plan;
+    shard::Json plan = merged.job.plan;
+    plan.emplace("provoke", campaign::Provocation::none);  // 0.7.0 lacked it
+    return plan;
   } catch (const shard::Json::exception&) {
     throw vehicle::InputError("these shards are damaged, or from another release; run them again");
   }

@@ -61,10 +61,7 @@ inline std::vector<record::Attempt> distinct_frames(const sim::Job& job) {
 
 // On both buses, since a selector would otherwise have a true copy.
 inline void flip_both(sim::Job& job, Nanos start, std::span<const int> flips, NodeSet seen_by) {
-  std::vector<vehicle::Fault>& faults = job.scenario.faults;
-  const std::size_t before = faults.size();
-  add_flips(job.scenario, 0, start, flips, seen_by);
-  for (vehicle::Fault& fault : std::span(faults).subspan(before)) fault.bus = vehicle::BusChoice::both;
+  add_flips(job.scenario, vehicle::BusChoice::both, start, flips, seen_by);
 }
 
 // The run in which `seen_by` misread that attempt.
