@@ -24,10 +24,12 @@ void CoreInvariants::check(const State& now, Seen& seen) {
   require(!now.votes || now.has_log, now.node, "a voter has a log");
   if (!now.has_log) {
     seen = {};
+    check_data(now, seen, false);
     return;
   }
-  const Seen before = std::exchange(seen, {now.machine.era(), chain.length(), chain.confirmed(),
-                                           now.machine.digest(), now.votes, chain.trusted()});
+  const Seen before =
+      std::exchange(seen, {now.machine.era(), chain.length(), chain.confirmed(), now.machine.digest(),
+                           now.votes, chain.trusted(), now.machine.takes_data(), chain.cleared()});
   require(seen.length == now.machine.length() && seen.digest == chain.digest(seen.length), now.node,
           "the chain and the state machine hold one log");
   require(seen.confirmed <= seen.length, now.node, "no more is confirmed than the log holds");
@@ -38,11 +40,26 @@ void CoreInvariants::check(const State& now, Seen& seen) {
       before.era == seen.era && before.length <= seen.length && chain.digest(before.length) == before.digest;
   require(extends || !before.voted || !now.votes || before.era != seen.era, now.node,
           "a voter's log only grows");
+  check_data(now, before, extends);
   if (logs_.size() >= kMostLogs) return;
   if (contains(computers_, now.node) && (before.digest != seen.digest || before.voted != seen.voted))
     note_held(now, extends ? before.length : chain.term_from());
   if (chain.trusted() && (!extends || before.confirmed != seen.confirmed))
     check_confirmed(now, extends && before.trusted ? before.confirmed : seen.confirmed);
+}
+
+void CoreInvariants::check_data(const State& now, const Seen& before, bool extends) {
+  if (now.event == nullptr) return;
+  const Chain& chain = now.chain;
+  const bool stepped = extends && chain.length() == before.length + 1;
+  const bool taken = stepped && chain.sender_at(chain.length()) != kNoNode;
+  require(!taken || before.took_data, now.node,
+          "data is void until a carry's release, and among too few members");
+  const bool received = now.event->kind == can::EventKind::received;
+  if (received && !contains(computers_, now.node)) return;
+  require(data_.check_frame(now.node, *now.event, chain, taken), now.node);
+  if (stepped && !received && chain.term_from() == chain.length())
+    require(data_.check_carry(now.node, chain, before.cleared, now.plan), now.node);
 }
 
 void CoreInvariants::note_held(const State& now, Length from) {

@@ -1,0 +1,50 @@
+// Which data frames a log may take, and which a carry may keep.
+#pragma once
+
+#include <vector>
+
+#include "can/controller.hpp"
+#include "protocol/core/order/chain.hpp"
+
+namespace kestrel::deploy {
+
+// For one run, of which it must see every node. Each check gives the invariant that is broken, or null.
+class DataInvariants {
+ public:
+  explicit DataInvariants(std::size_t nodes) : nodes_(nodes) {}
+
+  // For every event of a computer, and for those about its own frames at any other node.
+  // `taken`: the log has just taken the event's frame as data.
+  const char* check_frame(NodeId node, const can::Event& event, const protocol::core::Chain& chain,
+                          bool taken);
+  // Its log has just taken its own carry. No veto could still stop the frames up to `cleared`.
+  [[nodiscard]] const char* check_carry(NodeId node, const protocol::core::Chain& chain,
+                                        protocol::core::Length cleared,
+                                        const protocol::core::Plan& plan) const;
+
+ private:
+  using Print = std::uint64_t;  // of all that is in a frame
+
+  template <std::size_t kCount>
+  struct Recent {
+    std::array<Print, kCount> prints{};
+    std::size_t next = 0;
+
+    void add(Print print) { prints[next++ % kCount] = print; }
+    [[nodiscard]] bool has(Print print) const { return std::ranges::find(prints, print) != prints.end(); }
+  };
+  struct Taken {
+    std::uint64_t digest = 0;  // of the log, since a joiner's takes frames that this does not see
+    Print print = 0;
+  };
+  static constexpr std::size_t kRoom = protocol::core::Chain::kRoom;
+  struct Node {
+    Recent<4 * kRoom> known;                     // sent, attempted or read. Many of those are void.
+    Recent<protocol::core::kBabbleFrames> sent;  // with a blank for each that was not taken as data
+    std::array<Taken, kRoom> taken{};            // by length
+  };
+
+  std::vector<Node> nodes_;
+};
+
+}  // namespace kestrel::deploy
