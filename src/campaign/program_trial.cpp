@@ -31,7 +31,8 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
 }
 
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const fs::path& scratch,
-                   const std::function<Json(const verify::Verdict&)>& digest, record::Observer* observer) {
+                   const std::function<Json(const verify::Verdict&)>& digest,
+                   std::span<record::Observer* const> observers) {
   // The replay shows what the programs print.
   os::checked(::dup2(os::Fd(::open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDOUT_FILENO), "/dev/null");
   // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
@@ -66,7 +67,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     };
     if (disturbed_at != kNever && std::ranges::none_of(verdict.program_failures, came_first))
       verdict.end.counters[kDisturbed] = 1;
-    if (observer != nullptr) record::Reader(folder).replay(*observer);
+    for (record::Observer* observer : observers) record::Reader(folder).replay(*observer);
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };
   const int status = sim::run(job, options);

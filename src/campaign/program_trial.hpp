@@ -19,11 +19,11 @@ std::optional<sim::Job> earlier_run(const sim::Job& job);
 inline constexpr const char* kDisturbed = "disturbed";
 
 // For a child process: runs the job, after any earlier one, in a folder under `scratch`, which it then
-// removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observer
-// has seen the record by then.
+// removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observers
+// have seen the record by then.
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier,
                    const std::filesystem::path& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
-                   record::Observer* observer = nullptr);
+                   std::span<record::Observer* const> observers = {});
 
 }  // namespace kestrel::campaign

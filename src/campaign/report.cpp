@@ -258,6 +258,7 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"failed_promises", promises},
                {"failures", failures},
                {"missing_shards", merged.missing},
+               {"compared_if_pooled", options.workforce.count_compared(suite, tally.sample)},
                {"plan", suite.spec()}};
   if (options.baseline) summary["baseline"] = options.baseline->compare(suite, tally);
   summary.update(record::fields_of(provenance_of(suite.spec())));
@@ -288,6 +289,8 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   print_counts("Faults scripted", tally.faults);
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
+  if (options.workforce.pool && suite.runs_programs())
+    fmt::print("\n{}", pool::comparison_text(options.workforce.findings));
   print_verdict(suite, tally, summary);
   std::fflush(stdout);
   return options.gate.passes(summary) && tally.failed_runs == 0;

@@ -68,6 +68,8 @@ class Suite {
   [[nodiscard]] vehicle::Programs programs() const;
   // See campaign::start_programs.
   [[nodiscard]] std::map<std::string, std::string> start_programs(const std::filesystem::path& scratch) const;
+  // See campaign::rehearsal_flight.
+  [[nodiscard]] pool::Trace rehearsal_flight(const std::filesystem::path& scratch) const;
   // A job's vehicle, with its programs named as in the user's file.
   [[nodiscard]] vehicle::Vehicle with_programs_as_written(vehicle::Vehicle vehicle) const;
   [[nodiscard]] const Spec& spec() const { return spec_; }
@@ -79,6 +81,8 @@ class Suite {
   [[nodiscard]] std::optional<Standing> common_standing() const;
   [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
                                 const std::filesystem::path& scratch) const;
+  // Flies one run that has programs.
+  [[nodiscard]] Specimen specimen_of(std::uint64_t run, const std::filesystem::path& scratch) const;
   [[nodiscard]] Tally trial(const sim::Job& job, const std::filesystem::path& scratch) const;
   // The run that the job resumes, if any.
   [[nodiscard]] std::optional<sim::Job> earlier_part(const sim::Job& job) const;

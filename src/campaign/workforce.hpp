@@ -5,6 +5,7 @@
 
 #include "campaign/example.hpp"
 #include "pool/client.hpp"
+#include "pool/comparison.hpp"
 
 namespace kestrel::campaign {
 
@@ -13,6 +14,9 @@ struct Workforce {
   int jobs = core_count();
   std::shared_ptr<pool::Client> pool{};  // which does it all, if there is one
   std::vector<std::string> send{};       // to the pool, besides what the vehicle names
+  // What it has found out about the pool's flights of programs.
+  mutable std::optional<pool::Rehearsal> rehearsal{};
+  mutable std::map<std::string, pool::Finding> findings{};  // by the runs' names
 
   // `done` gets each batch's Tally once, in any order.
   void run_batches(const Suite& suite, const std::optional<Standing>& common,
@@ -24,6 +28,8 @@ struct Workforce {
   // minute, for which most of a pool would stand idle after the last batch.
   [[nodiscard]] std::function<void(const Failure&)> head_start(const Suite& suite, bool as_drawn,
                                                                const std::filesystem::path& scratch) const;
+  // How many of the sample's runs are known to be as this machine flies them. Without a pool, all are.
+  [[nodiscard]] std::size_t count_compared(const Suite& suite, const Sample& sample) const;
 };
 
 // A program that lacks a library on one of the pool's machines would be blamed for failing there. So each

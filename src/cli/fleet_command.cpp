@@ -36,6 +36,8 @@ class FleetCommand final : public Command {
          pool_.flag(),
          pool_.send_argument(),
          pool_.wait_argument(),
+         {"--compare", &compare_s_,
+          "With --pool: seconds of a few vehicles that this machine flies too, to compare (default 300)"},
          {"--standby", &standby_,
           "With --pool and --realtime: keep a second copy of each vehicle ready on another machine"},
          {"--shard", &shard_, "I/N runs only every Nth vehicle, and skips those it has finished before"}});
@@ -53,6 +55,8 @@ class FleetCommand final : public Command {
     if (shard_) spec.shard = shard::parse_shard(*shard_);
     if (standby_ && !(pool_.wanted && given_.realtime))
       throw vehicle::InputError("--standby needs --pool and --realtime");
+    if (compare_s_ && !pool_.wanted) throw vehicle::InputError("--compare needs --pool");
+    const Nanos compared = time_argument(compare_s_.value_or(300), "--compare", 1);
     const std::shared_ptr<pool::Client> client = pool_.connect(spec.shard.value_or(shard::Shard{}));
     if (client) spec.shard.reset();
     spec.resume = given_.resume;
@@ -64,16 +68,17 @@ class FleetCommand final : public Command {
     spec.pinned = !given_.in_process && !given_.any_core;
     spec.paced = given_.realtime;
     if (!client) return fleet::run(with_inputs(spec));
+    const fleet::pooled::Desk desk = desk_with(given_.out);
     bool has_job = false;
     try {
-      return fleet::pooled::run(with_inputs(spec), client, standby_, [&] {
-        pool::Job job = pool_job_of(kinds_, pool_.send, given_.out);
+      return fleet::pooled::run(with_inputs(spec), client, standby_, desk, [&] {
+        pool::Job job = pool_job_of(kinds_, pool_.send, compared, given_.out);
         has_job = true;
         return job;
       });
     } catch (const vehicle::InputError& error) {
       if (has_job || !fleet::pooled::is_flying_for_this_command(spec.folder, client->connection())) throw;
-      return fleet::pooled::follow(spec, client, error.what());
+      return fleet::pooled::follow(spec, client, desk, error.what());
     }
   }
 
@@ -163,6 +168,7 @@ class FleetCommand final : public Command {
   std::vector<std::string> scenario_files_;
   std::optional<std::string> shard_;
   PoolArguments pool_;
+  std::optional<double> compare_s_;
   // A standby spares a vehicle the replay after its machine fails. It is off because it takes twice the
   // cores. Turn it on for long paced flights. See journal/pool.md.
   bool standby_ = false;

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "cli/run_arguments.hpp"
-#include "fleet/fleet.hpp"
-#include "pool/job.hpp"
+#include "fleet/pooled/examiner.hpp"
 
 namespace kestrel::cli {
 
@@ -21,8 +20,9 @@ fleet::Member member_of(const FleetKinds& kinds, int item);
 
 inline constexpr const char* kFleetPoolKind = "fleet";
 // Programs get a folder under `scratch` meanwhile. Throws InputError.
-pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send,
+pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send, Nanos compared,
                       const std::filesystem::path& scratch);
+fleet::pooled::Desk desk_with(const std::filesystem::path& scratch);
 pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place);
 
 }  // namespace kestrel::cli

@@ -10,6 +10,7 @@ namespace kestrel::fleet {
 struct Member {
   sim::Job job;
   sim::RunOptions options;
+  Nanos compared{};  // on a pool: how much of its flight is, if it is among those that are
 };
 
 // A paced vehicle that is ever further behind the wall clock has not kept up.
@@ -43,11 +44,17 @@ int run(const Spec& spec);
 
 using Verdicts = std::map<std::string, std::string>;  // by the vehicles' folders
 
+// Which vehicles are alike in their programs, and in what those have met. A pool's submitter compares one of
+// each sort with a flight of its own. Empty for the summary of a vehicle that has no programs.
+std::string sort_of(const shard::Json& summary);
+
 // Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
 // the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
 // program failures there were, with a failed gate or a vehicle that failed without a result as one.
+// `uncompared` are the sorts that a pool has flown, and that could not be compared.
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
-                     std::optional<double> wall_s = {}, const Verdicts& failed_without_result = {});
+                     std::optional<double> wall_s = {}, const Verdicts& failed_without_result = {},
+                     const std::set<std::string>& uncompared = {});
 
 }  // namespace kestrel::fleet

@@ -153,10 +153,26 @@ void write_junit(const shard::Merged& merged, const Json& fleet, const junit::Ga
 
 }  // namespace
 
+std::string sort_of(const Json& summary) {
+  std::string sort;
+  for (const Json& input : summary.at("inputs")) {
+    if (input.at("role") == "program") sort += input.at("sha256").get<std::string>() + ' ';
+  }
+  if (sort.empty()) return sort;
+  for (const char* key : {"violations", "refused", "late", "group_restarts", "exclusions"})
+    sort += summary.at(key) != 0 ? key : "-";
+  return summary.at("program_failures").empty() ? sort : sort + "failed";
+}
+
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
-                     std::optional<double> wall_s, const Verdicts& failed_without_result) {
+                     std::optional<double> wall_s, const Verdicts& failed_without_result,
+                     const std::set<std::string>& uncompared) {
   Json fleet = summarize(merged);
+  std::set<std::string> sorts;
+  for (const auto& [item, run] : merged.results) sorts.insert(sort_of(run));
+  fleet["compared_if_pooled"] = std::ranges::count_if(
+      sorts, [&](const std::string& sort) { return !sort.empty() && !uncompared.contains(sort); });
   if (wall_s) fleet["wall_s"] = *wall_s;
   for (const auto& [name, verdict] : failed_without_result) add_failure(fleet, name, verdict);
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');

@@ -22,7 +22,11 @@ struct Order {
   std::function<bool()> has_begun{};
   bool again = false;                   // an earlier command may have queued them
   std::filesystem::path file_copies{};  // see contents_of()
+  Fly rehearse_again{};                 // see reconsider()
+  std::string machine{};                // the only one to run it, for as long as that can
 };
+
+inline constexpr const char* kAgain = "again";
 
 std::string id_of(Job job);
 
@@ -37,6 +41,9 @@ class Client {
   // Starts one task of a job that is to be run() later, without waiting for it. If the pool does not answer,
   // run() makes up for it.
   void give_head_start(Job job, const std::string& title, const Task& task);
+  // Has one run of a job flown once more, by that machine if it still can. That is a job of its own, whose
+  // plan has `run` at [kAgain]["run"], and whose result is a Trace.
+  Trace fly_again(Job job, const Json& run, const std::string& name, const std::string& machine);
   // Until this, the same command finds their results on the pool. After it, that runs them afresh.
   void remove_finished();
   // Removes the job at once, with any results.

@@ -4,6 +4,7 @@
 #include <sys/inotify.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <fstream>
 #include <thread>
 #include "provenance/provenance.hpp"
@@ -20,6 +21,35 @@ constexpr const char* kStrangersFile = "bait";
 // The kernel reports no read of an empty file. No program is likely to begin one with these.
 constexpr std::string_view kBlank = " \t \n";
 constexpr std::uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
+
+// Each worker has its own.
+bool is_library(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.ends_with(".so") || name.find(".so.") != std::string::npos;
+}
+
+// Whether it is a file or folder that a program may depend on.
+bool may_be_missed(const fs::path& path) {
+  std::error_code unreadable;
+  if (!fs::is_directory(path, unreadable)) return fs::is_regular_file(path, unreadable) && !is_library(path);
+  const fs::path back = fs::relative(path.parent_path(), path, unreadable);
+  const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
+  return !leads_in_a_circle && path.filename() != ".git" && path.filename() != "__pycache__" &&
+         ::access(path.c_str(), X_OK) == 0 && !shard::is_claimed(path);
+}
+
+// The working directory, and then the folders from which anything travels.
+std::deque<fs::path> own_folders(const Job& job) {
+  std::deque<fs::path> folders;
+  std::set<fs::path> known;
+  const auto add = [&](const fs::path& folder) {
+    if (known.insert(folder).second) folders.push_back(folder);
+  };
+  if (!job.folders.empty()) add(job.folders.front());
+  for (const File& file : job.files) add(fs::path(file.path).parent_path());
+  std::ranges::for_each(job.folders, add);
+  return folders;
+}
 
 // Adds what the folders hold, and if `deep` what their folders hold, until it has looked at so many entries.
 void add_unsent(std::vector<std::string>& unsent, std::deque<fs::path> folders,
@@ -38,32 +68,6 @@ void add_unsent(std::vector<std::string>& unsent, std::deque<fs::path> folders,
 }
 
 }  // namespace
-
-bool is_library(const fs::path& file) {
-  const std::string name = file.filename();
-  return name.ends_with(".so") || name.find(".so.") != std::string::npos;
-}
-
-bool may_be_missed(const fs::path& path) {
-  std::error_code unreadable;
-  if (!fs::is_directory(path, unreadable)) return fs::is_regular_file(path, unreadable) && !is_library(path);
-  const fs::path back = fs::relative(path.parent_path(), path, unreadable);
-  const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
-  return !leads_in_a_circle && path.filename() != ".git" && path.filename() != "__pycache__" &&
-         ::access(path.c_str(), X_OK) == 0 && !shard::is_claimed(path);
-}
-
-std::deque<fs::path> own_folders(const Job& job) {
-  std::deque<fs::path> folders;
-  std::set<fs::path> known;
-  const auto add = [&](const fs::path& folder) {
-    if (known.insert(folder).second) folders.push_back(folder);
-  };
-  if (!job.folders.empty()) add(job.folders.front());
-  for (const File& file : job.files) add(fs::path(file.path).parent_path());
-  std::ranges::for_each(job.folders, add);
-  return folders;
-}
 
 std::vector<std::string> unsent_files(const Job& job) {
   constexpr int kMostInAndUnder = 2000;

@@ -2,20 +2,12 @@
 // blank files stand in for those that stayed behind, to show whether any is read.
 #pragma once
 
-#include <deque>
-
 #include "pool/job.hpp"
 
 namespace kestrel::pool {
 
-// Each worker has its own.
-bool is_library(const std::filesystem::path& file);
-// The working directory, and then the folders from which anything travels.
-std::deque<std::filesystem::path> own_folders(const Job& job);
-
-// These two are for the submitter's machine. Whether it is a file or folder that a program may depend on.
-bool may_be_missed(const std::filesystem::path& path);
-// Those in and under the job's own folders, and then those in the folders above them. The nearest come first.
+// On the submitter's machine: the files in and under the job's own folders, and then those in the folders
+// above them. The nearest come first.
 std::vector<std::string> unsent_files(const Job& job);
 
 class Decoys {

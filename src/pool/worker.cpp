@@ -183,7 +183,8 @@ class Worker {
     const std::lock_guard lock(mutex_);
     before.swap(jobs_);
     for (const Posting& posting : postings) {
-      if (!posting.stopped.empty()) continue;
+      if (!posting.stopped.empty() || (!posting.machine.empty() && posting.machine != heartbeat_.name))
+        continue;
       const auto known = before.extract(posting.id);
       auto& job = jobs_[posting.id];
       job = known ? known.mapped() : std::make_shared<Assignment>(store_, posting, place_for(posting));

@@ -101,3 +101,9 @@ def fly_unfollowed(pool, payload, *options, **lines):
     fleet.slow.unlink()
     fleet.await_roll(lambda vehicle: vehicle["state"] == "finished")
     return fleet, machine
+
+
+def without_wall_times(value):
+    if isinstance(value, dict):
+        return {key: without_wall_times(one) for key, one in value.items() if key != "wall_s"}
+    return list(map(without_wall_times, value)) if isinstance(value, list) else value

@@ -233,6 +233,8 @@ class Tank(kestrel.Plant):
         self.steps += 1
         if self.steps == 3:
             seed = self.host.seed
+            if "MACHINE" not in os.environ and (signs / "pooled").exists():  # the submitter compares it
+                return limits.check(self.host)
             with open(signs / "begun", "a") as begun:
                 begun.write(f"{{seed}} {{os.environ.get('MACHINE')}}\\n")
             if (signs / f"do-{{seed}}").exists():
@@ -278,6 +280,7 @@ def check(host):
         (self.folder / "data/unlucky.txt").write_text(self.drawn[4])
         pool.start([pool.binary, *self.campaign, "--out", "alone"], "alone", self.folder).wait(1)
         (self.signs / "begun").write_text("")
+        (self.signs / "pooled").touch()
         self.out = self.folder / "pooled"
 
     def submit(self, *options, **more):

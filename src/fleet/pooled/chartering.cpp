@@ -67,7 +67,13 @@ std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool:
   if (!is_unfinished(spec.folder)) return std::nullopt;
   Charter earlier = read_charter(spec.folder);
   complete_plan(job, earlier);
-  if (pool::id_of(job) == earlier.job) return earlier;
+  if (pool::id_of(job) == earlier.job) {
+    // A fleet that has taken off is held to the rehearsal that it began with.
+    if (has_blank_logbooks(spec.folder, earlier) && read_deeds(spec.folder).empty())
+      write_submitted(spec.folder, {job, this_command()});
+    job.rehearsal = read_submitted(spec.folder).value().job.rehearsal;
+    return earlier;
+  }
   const std::optional<pool::Posting> posting = posting_of(earlier, connection);
   const bool stopped = posting && !posting->stopped.empty();
   // After a cancellation, an edit is meant to be flown. A resume begins again only if nothing has come of it.

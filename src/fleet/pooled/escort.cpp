@@ -1,7 +1,5 @@
 #include "fleet/pooled/escort.hpp"
 
-#include <xxhash.h>
-
 #include "sim/console.hpp"
 #include "sim/interrupt.hpp"
 #include "vehicle/scenario_file.hpp"
@@ -11,16 +9,10 @@ namespace kestrel::fleet::pooled {
 using namespace std::chrono_literals;
 using pool::Clock;
 
-void Escort::tap(const record::Attempt& attempt) {
-  const std::array<std::int64_t, 2> head{attempt.start.count(), attempt.frame.id};
-  digest_ = XXH3_64bits_withSeed(head.data(), sizeof head, digest_);
-  digest_ = XXH3_64bits_withSeed(attempt.view().data, attempt.view().size(), digest_);
-}
+void Escort::tap(const record::Attempt& attempt) { digest_ = pool::hash_after(digest_, attempt); }
 
 void Escort::note(const record::Event& event) {
-  const std::array<std::int64_t, 4> fields{event.at.count(), event.node, event.stream,
-                                           static_cast<int>(event.kind)};
-  event_digests_[std::chrono::ceil<Tenths>(event.at)] += XXH3_64bits(fields.data(), sizeof fields);
+  event_digests_[std::chrono::ceil<Tenths>(event.at)] += pool::hash_of(event);
 }
 
 bool Escort::visit(sim::Simulation& simulation) {
@@ -35,6 +27,7 @@ bool Escort::visit(sim::Simulation& simulation) {
   const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_, failure_,
                         simulation.vehicle_time().count()};
   if (sound) news_.reached = here;
+  if (last_visit_ < compared_ && simulation.elapsed() >= compared_) take_trace(simulation.program_failures());
   for (auto patience = 0ms;; patience = kNewsPeriod) {
     for (; const auto message = channel_.receive(patience); patience = 0ms)
       obey(pool::json_in(*message), simulation);
@@ -54,12 +47,20 @@ bool Escort::visit(sim::Simulation& simulation) {
   return orders_.owner && news_.applied == orders_.request.journal.size();
 }
 
-void Escort::conclude() {
+void Escort::conclude(const verify::Verdict& verdict) {
   if (sim::interrupted()) give_up(News::Setback::disturbed);
   for (const auto& [time, events] : event_digests_) digest_ += events;
   news_.reached.final_digest = digest_;
   news_.last_visit_ns = last_visit_.count();
+  if (last_visit_ < compared_) take_trace(verdict.program_failures);
   tell();
+}
+
+void Escort::take_trace(std::span<const record::ProgramFailure> failures) {
+  news_.traced = true;
+  news_.trace.history = digest_;
+  for (const record::ProgramFailure& failure : failures)
+    news_.trace.add_failure(failure.node + ": " + failure.cause, failure.text());
 }
 
 void Escort::obey(const Orders& orders, sim::Simulation& simulation) {

@@ -26,15 +26,23 @@ struct News {
   Answer answer{};
   std::int64_t last_visit_ns = 0;  // once the flight has ended
   std::size_t intrusions = 0;      // as many are in its folder's own journal
+  bool traced = false;             // it has ended, or come as far as it is compared
+  pool::Trace trace{};             // until then
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer, last_visit_ns,
-                                   intrusions)
+                                   intrusions, traced, trace)
 
 class Escort {
  public:
   // Unless it `bears_disturbance`, a node or plant that is killed or stopped from outside is a setback.
-  Escort(link::Channel& channel, const sim::Job& job, const sim::Progress& progress, bool bears_disturbance)
-      : channel_(channel), job_(job), progress_(progress), bears_disturbance_(bears_disturbance) {}
+  // Its trace covers the first `compared` of the flight.
+  Escort(link::Channel& channel, const sim::Job& job, const sim::Progress& progress, bool bears_disturbance,
+         Nanos compared)
+      : channel_(channel),
+        job_(job),
+        progress_(progress),
+        bears_disturbance_(bears_disturbance),
+        compared_(compared) {}
 
   void tap(const record::Attempt& attempt);
   void note(const record::Event& event);
@@ -42,7 +50,7 @@ class Escort {
   bool visit(sim::Simulation& simulation);
   [[nodiscard]] bool has_cut_it_short() const { return cut_short_; }
   // After the run.
-  void conclude();
+  void conclude(const verify::Verdict& verdict);
 
  private:
   void obey(const Orders& orders, sim::Simulation& simulation);
@@ -50,6 +58,7 @@ class Escort {
   Answer hold_for(const std::string& fault, const sim::Simulation& simulation);
   [[nodiscard]] std::uint64_t digest_at(Nanos time) const;
   void compare(const Checkpoint& here);
+  void take_trace(std::span<const record::ProgramFailure> failures);
   void note_failure(const sim::Simulation& simulation);
   bool may_be_disturbed(const sim::Simulation& simulation);
   void tell(const std::string& reply_to = "", const Answer& answer = {});
@@ -59,6 +68,7 @@ class Escort {
   const sim::Job& job_;
   const sim::Progress& progress_;
   bool bears_disturbance_;
+  Nanos compared_;
   Orders orders_;
   News news_;
   std::uint64_t digest_ = 0;

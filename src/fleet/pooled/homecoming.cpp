@@ -16,6 +16,10 @@ fs::path whole_copy_of(const fs::path& fleet, std::uint64_t item) {
   return papers_in(fleet) / (folder_name(item) + ".whole");
 }
 
+fs::path salvage_of(const fs::path& fleet, std::uint64_t item) {
+  return papers_in(fleet) / "salvaged" / folder_name(item);
+}
+
 fs::path arrival_of(const fs::path& fleet, std::uint64_t item) {
   return papers_in(fleet) / (folder_name(item) + ".home");
 }
@@ -57,6 +61,13 @@ void download(pool::Connection& connection, const fs::path& fleet, std::uint64_t
   vehicle::sync_to_disk(papers_in(fleet));
 }
 
+void keep_download_as_salvage(const fs::path& fleet, std::uint64_t item) {
+  const fs::path copy = salvage_of(fleet, item);
+  if (fs::exists(copy) || !fs::exists(whole_copy_of(fleet, item))) return;
+  fs::create_directories(copy.parent_path());
+  fs::rename(whole_copy_of(fleet, item), copy);
+}
+
 void move_in(const fs::path& fleet, std::uint64_t item) {
   const fs::path whole = whole_copy_of(fleet, item);
   const fs::path home = fleet / folder_name(item);
@@ -77,11 +88,12 @@ void move_in(const fs::path& fleet, std::uint64_t item) {
 
 fs::path salvage(pool::Connection& connection, const fs::path& fleet, std::uint64_t item,
                  const Landing& landing) {
-  fs::path copy = papers_in(fleet) / "salvaged" / folder_name(item);
-  if (fs::exists(copy)) return copy;
-  const fs::path draft = fs::path(copy).replace_extension("part");
-  pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
-  fs::rename(draft, copy);
+  fs::path copy = salvage_of(fleet, item);
+  if (!fs::exists(copy)) {
+    const fs::path draft = fs::path(copy).replace_extension("part");
+    pool::fetch_shelved(connection, landing.folder, landing.seal(), draft);
+    fs::rename(draft, copy);
+  }
   for (const fs::path& above : {copy.parent_path(), papers_in(fleet)}) vehicle::sync_to_disk(above);
   pool::attempt([&] { pool::clear_from_shelf(connection, landing.folder); });
   return copy;

@@ -14,6 +14,8 @@ void download(pool::Connection& connection, const std::filesystem::path& fleet, 
 // Once the logbook has that landing. It also completes a move that was cut short, and does nothing if there
 // is no whole copy.
 void move_in(const std::filesystem::path& fleet, std::uint64_t item);
+// In its place, if the vehicle does not count after all. See salvage().
+void keep_download_as_salvage(const std::filesystem::path& fleet, std::uint64_t item);
 
 // For a vehicle that was reported as lost, and stays so: copies its Logbook::stranded to the papers, and
 // returns where. Throws pool::Unavailable.

@@ -32,10 +32,16 @@ void write_paper(const fs::path& file, const Json& paper) {
   vehicle::sync_to_disk(file.parent_path());
 }
 
+Json paper_of(const Submitted& submitted) {
+  return {{"job", submitted.job},
+          {"command", submitted.command},
+          {"unsent", submitted.job.unsent},
+          {"rehearsal", submitted.job.rehearsal}};
+}
+
 fs::path complete_draft(const fs::path& folder, const Charter& charter, const Submitted& submitted) {
   fs::path draft = draft_papers_in(folder);
-  write_paper(draft / job_file(folder).filename(),
-              {{"job", submitted.job}, {"command", submitted.command}, {"unsent", submitted.job.unsent}});
+  write_paper(draft / job_file(folder).filename(), paper_of(submitted));
   write_paper(draft / charter_file(folder).filename(), charter);
   return draft;
 }
@@ -72,8 +78,13 @@ std::optional<Submitted> read_submitted(const fs::path& folder) {
   return read_paper(job_file(folder), [](const Json& paper) {
     Submitted submitted{paper.at("job"), paper.at("command")};
     submitted.job.unsent = paper.at("unsent");
+    submitted.job.rehearsal = paper.value("rehearsal", pool::Rehearsal{});
     return submitted;
   });
+}
+
+void write_submitted(const fs::path& folder, const Submitted& submitted) {
+  write_paper(job_file(folder), paper_of(submitted));
 }
 
 void draft_papers(const fs::path& folder, const pool::Job& job) {

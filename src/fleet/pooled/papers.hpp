@@ -37,6 +37,7 @@ struct Submitted {
 };
 // Empty if 0.6.0 submitted it.
 std::optional<Submitted> read_submitted(const std::filesystem::path& folder);
+void write_submitted(const std::filesystem::path& folder, const Submitted& submitted);
 // See pool::contents_of().
 inline std::filesystem::path file_copies_in(const std::filesystem::path& papers) { return papers / "files"; }
 

@@ -287,8 +287,8 @@ def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_
     (pool.folder / "far").mkdir()
     (pool.folder / "far/distant").touch()
     for seeds, code, cause in (
-        ([1, 2, 3, 4], "assert 'MACHINE' not in os.environ", "every run failed on the pool"),
-        ([1, 2, 3], "assert os.path.exists('../far/distant')", "far/distant, which has not travelled"),
+        ([1, 2, 3, 4], "assert 'MACHINE' not in os.environ", "on the submitter it passes"),
+        ([1, 2, 3], "assert os.path.exists('../far/distant')", "on the submitter it passes"),
         ([2], "open('../far/distant')", "/far/distant"),
         ([2, 3], needs, "extra/tables/gains, which has not travelled"),
     ):

@@ -35,7 +35,7 @@ def test_a_fleet_counts_a_crash_that_a_wrapper_passes_on_late(make_pool, monkeyp
     wrapped = pooled_fleets.VEHICLE.replace('"./gauge.py"', '"./start.sh", "./gauge.py"')
     monkeypatch.setattr(pooled_fleets, "VEHICLE", wrapped)
     (unlucky := tmp_path / "unlucky").touch()
-    once = f"if self.ticks == 200 and os.path.exists('{unlucky}'): os.remove('{unlucky}'); os.abort()"
+    once = f"if self.ticks == 600 and os.path.exists('{unlucky}'): os.remove('{unlucky}'); os.abort()"
     fleet = Fleet(pool, "--vehicles", 1, "--realtime", tick=once)
     fleet.slow.unlink()
     fleet.command.wait(1)
@@ -242,7 +242,7 @@ def test_a_fetch_during_a_replay_keeps_an_earlier_copy_that_reaches_further(make
     pool.servers[0].start(cores=0)
     machine, crawl = pool.add_machine().start(), tmp_path / "crawl"
     fleet = Fleet(
-        pool, "--vehicles", 1, tick=f"if self.ticks > 300 and os.path.exists('{crawl}'): time.sleep(1)"
+        pool, "--vehicles", 1, tick=f"if self.ticks > 450 and os.path.exists('{crawl}'): time.sleep(1)"
     )
 
     def fetched_history():

@@ -8,17 +8,11 @@ import signal
 
 import pooled_fleets
 import pytest
-from pooled_fleets import GAUGE, VEHICLE, Fleet, fly_unfollowed, is_flying
+from pooled_fleets import GAUGE, VEHICLE, Fleet, fly_unfollowed, is_flying, without_wall_times
 from pools import can_make_networks
 from running import eventually
 from runs import summary_of
 from watching import Watch
-
-
-def without_wall_times(value):
-    if isinstance(value, dict):
-        return {key: without_wall_times(one) for key, one in value.items() if key != "wall_s"}
-    return list(map(without_wall_times, value)) if isinstance(value, list) else value
 
 
 def test_keep_bounds_a_pooled_vehicle(make_pool, six, tmp_path):
@@ -240,7 +234,7 @@ def test_machines_that_die_during_its_replays_do_not_get_a_vehicle_given_up(make
     pool = make_pool()
     pool.servers[0].start(cores=0)
     machine, crawl = pool.add_machine().start(), tmp_path / "crawl"
-    payload = f"time.sleep(os.path.exists({str(crawl)!r})) or bytes(4)"
+    payload = f"time.sleep(self.ticks > 450 and os.path.exists({str(crawl)!r})) or bytes(4)"
     fleet = Fleet(pool, "--vehicles", 1, "--realtime", payload=payload)
     fleet.await_roll(lambda vehicle: vehicle["time_s"] > 1.15)
     crawl.touch()

@@ -177,7 +177,7 @@ def test_a_follower_gives_out_the_lines_that_it_holds_although_keep_has_dropped_
     pool = make_pool()
     machine = pool.servers[0].start()
     # The vehicle goes on by a quarter of a second each time that its program is told to.
-    wait = "while self.ticks % 250 == 0 and self.ticks > leave.stat().st_size: "
+    wait = "while self.ticks % 250 == 0 and self.ticks > max(250, leave.stat().st_size): "
     wait += "leave.with_name(f'at-{self.ticks}').touch(); time.sleep(0.01)"
     fleet = Fleet(
         pool,
@@ -199,7 +199,7 @@ def test_a_follower_gives_out_the_lines_that_it_holds_although_keep_has_dropped_
             flown = [file.read_bytes() for file in machine.folder.glob("jobs/*/scratch/*/record.kr")]
             return flown and flown[0] in copies
 
-    for ticks in range(250, 8001, 250):
+    for ticks in range(500, 8001, 250):
         eventually((tmp_path / f"at-{ticks}").exists, "its next halt", 300)
         eventually(is_copied, "the follower's copy", 300)
         os.truncate(tmp_path / "leave", ticks)

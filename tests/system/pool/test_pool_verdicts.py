@@ -27,7 +27,10 @@ def test_a_failed_flight_counts_although_the_servers_lose_it_before_anybody_has_
     eventually(lambda: [job["state"] for job in pool.status()["jobs"]] == ["uncollected"], "its end", 300)
     (tmp_path / "flaky").rename(fleet.slow)
     server.die(), server.start(cores=0), pool.status()
-    pool.submit(*fleet.arguments, name="second").wait(1)
+    command = pool.submit(*fleet.arguments, name="second")
+    eventually((fleet.out / "pool/vehicle-001.whole").exists, "its record", 300)
+    fleet.slow.unlink()  # for the comparison
+    command.wait(1)
     assert "AssertionError" in str(summary_of(fleet.out / "vehicle-001")["program_failures"])
     eventually(lambda: not list(machine.folder.glob("shelf/*")), "the shelf is cleared", 300)
 
@@ -50,7 +53,9 @@ def test_a_replay_is_held_to_the_whole_of_a_finished_flight(make_pool, monkeypat
     if other == "ends sooner":
         # A later message keeps the flight going, and a slow outcome gives it a checkpoint at its very end.
         slow_end = "    def on_accept(self, *_): time.sleep(0.2 * (self.ticks > 7900))\nkestrel.run"
-        gauge = GAUGE.replace("== 25", f"== 1 + 48 * {first}").replace("kestrel.run", slow_end)
+        gauge = GAUGE.replace("== 25", f"== 1 + 48 * (self.ticks > 500 and {first})").replace(
+            "kestrel.run", slow_end
+        )
         monkeypatch.setattr(pooled_fleets, "GAUGE", gauge)
         fleet, machine = fly_unfollowed(pool, "bytes(4)", "--realtime")
     else:
@@ -221,7 +226,7 @@ def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tm
     )
     fleet.slow.unlink()
     fleet.command.wait(2)
-    assert "etc/gauge.ini, which has not travelled" in fleet.command.output()
+    assert "on the submitter it fails" in fleet.command.output() and "--send" in fleet.command.output()
 
 
 def test_a_stopped_fleet_is_incomplete_in_every_output(make_pool, tmp_path):
