@@ -15,6 +15,12 @@ class Holdings {
     const bool gained = change == disk::Change::written || change == disk::Change::synced;
     if (change == disk::Change::inventory) delivered_ = {};  // some of that may be what was lost
     if (gained && delivered_.covers(range)) return;
+    // A page's entries are written one by one.
+    if (change == disk::Change::written && !news.empty() && news.back().kind == written &&
+        news.back().at == at && news.back().end == range.first && range.end == range.first + 1) {
+      news.back().end = range.end;
+      return;
+    }
     news.push_back({at, range.first, range.end, kNoNode, kKinds[static_cast<std::size_t>(change)]});
   }
 

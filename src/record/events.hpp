@@ -107,6 +107,7 @@ struct Fault {
     if (class_index >= 0 && class_index < std::ssize(classes))
       class_index = static_cast<std::int16_t>(classes[class_index]);
   }
+  [[nodiscard]] constexpr bool is_on_cross_link() const { return buses == vehicle::kCrossLink; }
   // A repair ends every fault of the kind `ends` that has no `until`, and has its node, buses, side and
   // class.
   [[nodiscard]] constexpr bool repairs(const Fault& other) const {

@@ -193,8 +193,10 @@ class Parser {
     if (line.has("frames")) fault.frames = line.count<std::int32_t>("frames");
     if (line.has("until")) fault.until = line.time("until");
     if (line.has("node")) fault.node = node_named(line.text("node"), segment);
-    if (line.has("bus"))
-      fault.buses = (line.choice<BusSet>("bus", vehicle::kBusChoiceNames) + 1) & kBothBuses;
+    if (line.has("bus")) {
+      const auto choice = line.choice<vehicle::BusChoice>("bus", vehicle::kBusChoiceNames);
+      if (choice != vehicle::BusChoice::any) fault.buses = buses_of(choice);
+    }
     if (line.has("disk")) fault.disk = line.choice<DiskFate>("disk", vehicle::kDiskFateNames);
     if (const std::string_view key = side_key(fault.kind); line.has(key))
       fault.side = nodes_of(line, key, segment);

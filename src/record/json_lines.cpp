@@ -178,9 +178,7 @@ void LineFormat::append_fault(std::string& out, const Fault& fault, std::span<co
   fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}"{})", micros(fault.at), name_of(fault.kind), place);
   if (fault.kind == FaultKind::repair) fmt::format_to(to, R"(,"ends":"{}")", name_of(fault.ends));
   if (fault.node != kNoNode) out.append(R"(,"node":)").append(names[fault.node]);
-  if (fault.buses != 0) {
-    fmt::format_to(to, R"(,"bus":"{}")", vehicle::kBusChoiceNames.at((fault.buses & kBothBuses) - 1));
-  }
+  if (fault.buses != 0) fmt::format_to(to, R"(,"bus":"{}")", vehicle::name_of_buses(fault.buses));
   if (fault.until < kNever) append_number(out, R"(,"until":)", micros(fault.until));
   if (fault.side != 0) {
     fmt::format_to(to, R"(,"{}":)", side_key(fault.kind));

@@ -14,10 +14,6 @@ constexpr std::uint64_t kFaultDraw = 0x6661'756C'7400;
 constexpr std::uint64_t kBootFaultDraw = 0x626F'6F74'00;
 constexpr std::size_t kMostWaiting = 1000;  // each is looked at for every frame
 
-BusSet buses_of(BusChoice choice) {
-  return choice == BusChoice::both ? kBothBuses : bus_bit(choice == BusChoice::b ? 1 : 0);
-}
-
 bool on_disk(FaultKind kind) {
   return kind == FaultKind::disk_full || kind == FaultKind::sync_fail || kind == FaultKind::disk_corrupt;
 }
@@ -31,7 +27,8 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
       deployment_(deployment),
       crew_(crew),
       engine_(engine),
-      recorder_(recorder) {
+      recorder_(recorder),
+      cross_link_(setup, engine) {
   for (int node = 0; node < kMaxNodes; ++node) nodes_[node].life = lives[node];
   engine.on_left = std::bind_front(&Injector::on_left, this);
   engine.on_medium = std::bind_front(&Injector::on_medium, this);
@@ -128,6 +125,9 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
     power_cycle(fault);
   } else if (on_disk(fault.kind)) {
     strike_disk(fault);
+  } else if (fault.bus == BusChoice::link) {
+    write_down(fault, line(fault));
+    at_end_of(fault, cross_link_.strike(fault));
   } else {
     strike_wire(fault);
   }
@@ -137,7 +137,8 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
 NodeId Injector::resolve(const Fault& fault, vehicle::Random& random) {
   engine_.survey();
   // While no computer stands out, or under a protocol that has no leader, the group depends on all alike.
-  const bool computer = on_disk(fault.kind) || fault.node == vehicle::kLeaderNode;
+  const bool computer =
+      on_disk(fault.kind) || fault.node == vehicle::kLeaderNode || fault.bus == BusChoice::link;
   const NodeSet eligible = engine_.running() & (computer ? vehicle_.computers() : ~NodeSet{0});
   const NodeId chief = fault.node == vehicle::kLeaderNode ? leader() : kNoNode;
   if (chief != kNoNode && contains(eligible, chief)) return chief;

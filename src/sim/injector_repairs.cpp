@@ -12,8 +12,8 @@ using vehicle::FaultKind;
 
 bool is_ended_by(const Fault& repair, const Fault& open) {
   // Software that babbles cannot be mended on one bus and not on the other.
-  const bool in_part =
-      open.bus == BusChoice::both && vehicle::is_on_bus(open.kind) && open.kind != FaultKind::babble;
+  const bool in_part = open.bus == BusChoice::both && repair.bus != BusChoice::link &&
+                       vehicle::is_on_bus(open.kind) && open.kind != FaultKind::babble;
   const bool anywhere = !repair.segment && repair.node == kNoNode && repair.bus == BusChoice::both;
   return (anywhere || repair.segment == open.segment) && repair.ends.value_or(open.kind) == open.kind &&
          (repair.node == kNoNode || repair.node == open.node) &&

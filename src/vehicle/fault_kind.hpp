@@ -63,6 +63,11 @@ inline constexpr auto kScenarioKinds = [] {
 
 constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
 
+constexpr bool may_strike_cross_link(FaultKind kind) {
+  using enum FaultKind;
+  return kind == bus_down || kind == link_down || kind == split || kind == noise;
+}
+
 // The kinds that stop or start a node's software, and that a plain device can suffer too.
 constexpr bool strikes_software(FaultKind kind) {
   return kind <= FaultKind::pause || kind == FaultKind::babble;

@@ -13,8 +13,14 @@
 
 namespace kestrel::vehicle {
 
-enum class BusChoice : std::uint8_t { a, b, both, any };
-inline constexpr auto kBusChoiceNames = std::to_array<std::string_view>({"a", "b", "both", "any"});
+enum class BusChoice : std::uint8_t { a, b, both, link, any };
+inline constexpr auto kBusChoiceNames = std::to_array<std::string_view>({"a", "b", "both", "link", "any"});
+// In a record's set of buses. It is never there with another.
+inline constexpr BusSet kCrossLink = 4;
+// But for `any`, a choice is one less than its set.
+constexpr BusSet buses_of(BusChoice choice) { return static_cast<BusSet>(static_cast<int>(choice) + 1); }
+constexpr std::string_view name_of_buses(BusSet buses) { return kBusChoiceNames.at(buses - 1); }
+static_assert(buses_of(BusChoice::both) == kBothBuses && buses_of(BusChoice::link) == kCrossLink);
 
 // What a computer finds on its disk when it restarts.
 enum class DiskFate : std::uint8_t { kept, old, empty };

@@ -203,6 +203,20 @@ void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehi
   }
 }
 
+void check_cross_link(const Fault& fault, const TomlTable& table, const Vehicle& vehicle) {
+  if (fault.bus != BusChoice::link) return;
+  if (!vehicle.hardware.has_cross_link())
+    table.fail("bus", "the vehicle has no cross-link; give it cross_link_mbit_s in [hardware]");
+  if (!may_strike_cross_link(fault.kind) && fault.kind != FaultKind::repair)
+    table.fail("bus", "only bus_down, link_down, split and noise can strike the cross-link");
+  const NodeSet computers = vehicle.computers();
+  if (fault.node < kMaxNodes && !contains(computers, fault.node))
+    table.fail("node",
+               toml_string(vehicle.nodes[fault.node].name) + " is not a computer, so it has no cross-link");
+  if (fault.kind == FaultKind::split && ((fault.nodes & computers) == 0 || (computers & ~fault.nodes) == 0))
+    table.fail("side", "only computers are on the cross-link, so side must name some of them and not all");
+}
+
 Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   table.require({"kind"});
   Fault fault;
@@ -250,6 +264,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
     fault.to = forced.to;
   }
   check_sense(fault, table, vehicle);
+  check_cross_link(fault, table, vehicle);
   check_remedy(fault, table);
   check_repeats(fault, table);
   return fault;

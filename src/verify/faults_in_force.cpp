@@ -27,6 +27,7 @@ FaultsInForce::FaultsInForce(const vehicle::Vehicle& vehicle, BusSet buses_in_us
       crosswise_(vehicle.bound.grace()) {}
 
 void FaultsInForce::add(const Fault& fault) {
+  if (fault.is_on_cross_link()) return;
   const auto end = [this](FaultKind kind, NodeSet nodes) {
     std::erase_if(lasting_,
                   [&](const Fault& one) { return one.kind == kind && (node_of(one) & nodes) != 0; });

@@ -53,15 +53,20 @@ void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {
   journal_.hurry();
 }
 
+bool Scribe::write(Page& page) {
+  // Without a log it knows of no frontier.
+  const bool trusted = membership_.has_log() && chain_.trusted();
+  const bool keeps = (page.query == Query::refill && !trusted) || !mender_.has_hole_below(page.from);
+  journal_.keep_commission();
+  mender_.write(page, keeps);
+  return keeps;
+}
+
 void Scribe::on_page(Seat seat, Page page, Refiller& refiller) {
   const bool refills = page.query == Query::refill;
   const bool mends = mender_.busy();
-  // Without a log it knows of no frontier.
-  const bool trusted = membership_.has_log() && chain_.trusted();
-  const bool keeps = (refills && !trusted) || !mender_.has_hole_below(page.from);
   const Position had = held_until(*context_.ports.store, page.from);
-  journal_.keep_commission();
-  mender_.write(page, keeps);
+  const bool keeps = write(page);
   // A power cut would take the page with it, and no quiet sync looks so far back.
   if (refills && refiller.may_lack()) journal_.flush();
   refiller.on_page(seat, page, keeps, had);

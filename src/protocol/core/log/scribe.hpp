@@ -41,6 +41,8 @@ class Scribe {
   void write_withheld(bool overdue, bool needed, NodeSet members);
   // One that is for the disks, whoever asked for it.
   void on_page(Seat seat, Page page, Refiller& refiller);
+  // Only reads such a page, and writes its entries if it may. Returns whether it has.
+  bool write(Page& page);
 
   [[nodiscard]] bool withholds() const { return withheld_from_ != kNoPosition; }
   // Of this log's entries that it has written.

@@ -1,0 +1,33 @@
+// The cross-link's times. They follow from the plan and the link's rate, so the plan itself has no part of
+// it.
+#pragma once
+
+#include "protocol/core/plan.hpp"
+#include "protocol/cross_link.hpp"
+
+namespace kestrel::protocol::core {
+
+struct LinkTiming {
+  LinkTiming() = default;
+  LinkTiming(const Plan& plan, std::int64_t bits_a_second) : rate(bits_a_second) {
+    using namespace std::chrono_literals;
+    constexpr std::size_t kUsualMapBytes = 64;
+    const Nanos maps = plan.seats() * datagram_time(kUsualMapBytes, rate);
+    chunk = datagram_time(kMaxDatagramBytes, rate);
+    answer = 2 * (plan.timing.reaction + kLinkDelay) + maps;
+    batch = std::max<std::int64_t>(8 * answer / chunk, 4);  // the link then rests for a ninth of the time
+    eager_gap = std::max<Nanos>({4ms, 2 * answer, 20 * maps});
+    idle_gap = std::max<Nanos>(200ms, eager_gap);
+    lease = 3 * eager_gap;
+  }
+
+  std::int64_t rate = 1;   // bits a second
+  std::int64_t batch = 1;  // chunks that one want is answered with
+  Nanos chunk{};           // the longest, on the wire
+  Nanos answer{};          // from a map until the answers to it have begun to come
+  Nanos eager_gap{};       // from one of a computer's maps to the next, while some computer is eager
+  Nanos idle_gap{};        // and otherwise
+  Nanos lease{};           // for which a map's flags hold
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,143 @@
+#include "protocol/core/crosslink/linked_computer.hpp"
+
+namespace kestrel::protocol::core {
+
+// In the time of one sync. The journal has only a few under way at once, and needs one for the live entries.
+constexpr int kFlushesOfChunks = 4;
+
+void LinkedComputer::connect(CrossLink& link, std::int64_t bits_a_second) {
+  timing_ = LinkTiming(context_.plan, bits_a_second);
+  port_.connect(link);
+}
+
+void LinkedComputer::on_datagram(Nanos now, ByteSpan datagram) {
+  context_.now = now;
+  const std::optional<DatagramHead> head = DatagramPort::head_of(context_.plan, datagram);
+  if (!head || head->sender == context_.seat) return;
+  const ByteSpan body = DatagramPort::body_of(datagram);
+  head->body == DatagramHead::Body::map ? on_map(*head, body) : on_chunk(*head, body);
+  poll_link();
+}
+
+void LinkedComputer::on_link_timer(Nanos now) {
+  context_.now = now;
+  poll_link();
+}
+
+void LinkedComputer::on_synced(Nanos now, bool ok) {
+  puller_.on_synced();
+  Computer::on_synced(now, ok);
+}
+
+void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
+  const Seat seat = head.sender;
+  peers_[seat] = {context_.now, head.eager, head.served};
+  atlas_.on_map(seat, {context_.plan, map});
+  for (const Range& range : atlas_.held_by(seat)) alarmed_ |= refiller_.on_gained(seat, range);
+  if (seat == context_.seat) return;
+  take_over_limit(*context_.ports.store, atlas_.retained_from(seat));
+  owes_map_ |= head.first;
+  puller_.on_map(seat, head.first);
+  if (head.first || head.server != kNoSeat) supplier_.on_want(seat, head.server, head.wanted);
+}
+
+void LinkedComputer::on_chunk(const DatagramHead& head, ByteSpan chunk) {
+  const Store& store = *context_.ports.store;
+  Page page(context_.plan, chunk);
+  const Stock had = stock_from(store, page.from);
+  // A disk that fails would have to keep it all in memory.
+  const bool is_wanted =
+      !page.lacks && !journal_.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
+  const bool is_new = is_wanted && scribe_.write(page) && (!had.held || had.end < page.next);
+  if (is_new) {
+    marks_.hit(Mark::refill);
+    unflushed_end_ = std::max(unflushed_end_, page.next);
+  }
+  puller_.on_chunk(head.sender, head.last, is_new ? Range{page.from, page.next} : Range{}, chunk.size());
+}
+
+SeatSet LinkedComputer::heard() const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    seats |= context_.now < peers_[seat].mapped_at + timing_.idle_gap + timing_.lease ? seat_bit(seat) : 0;
+  return seats;
+}
+
+Range LinkedComputer::backlog() const {
+  return trusted() ? Range{frontier_.safe(), scribe_.end()} : Range{kNoPosition, kNoPosition};
+}
+
+void LinkedComputer::send_map(const Puller::Want& want) {
+  const DatagramHead head{.sender = context_.seat,
+                          .first = first_map_at_ == kNever,
+                          .eager = is_eager(),
+                          .served = is_eager() && puller_.keeps_pace(),
+                          .server = want.server,
+                          .wanted = want.range};
+  Lister lister = keeper();
+  lister.live_from = backlog().end;
+  lister.fresh = puller_.fresh();
+  const std::size_t size = write_map(context_.plan, *context_.ports.store, lister,
+                                     atlas_.next_window(context_.seat), port_.room());
+  port_.send(head, size);
+  on_map(head, port_.room().first(size));
+  first_map_at_ = std::min(first_map_at_, context_.now);
+  owes_map_ = false;
+}
+
+Nanos LinkedComputer::poll_maps() {
+  const Nanos now = context_.now;
+  const auto seats = std::span(peers_).first(context_.plan.seats());
+  const Peer& own = peers_[context_.seat];
+  if (std::exchange(was_trusted_, trusted()) != trusted()) puller_.review();
+  // The first answer may be an old disk's.
+  const bool listens = first_map_at_ == kNever ||
+                       (now < first_map_at_ + timing_.answer && std::popcount(heard()) < std::ssize(seats));
+  const auto want = listens ? std::nullopt : puller_.poll({heard(), backlog(), journal_.failing()});
+  const bool hurries = is_eager() || std::ranges::any_of(seats, [&](const Peer& peer) {
+                         return peer.eager && now < peer.mapped_at + timing_.lease;
+                       });
+  const Nanos gap = hurries ? timing_.eager_gap : timing_.idle_gap;
+  if (want || owes_map_ || now >= own.mapped_at + gap) send_map(want.value_or(Puller::Want{}));
+  return std::min({own.mapped_at + gap, puller_.due(), listens ? first_map_at_ + timing_.answer : kNever});
+}
+
+Nanos LinkedComputer::relieve_buses() {
+  SeatSet served = 0;
+  Nanos next = kNever;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    const Nanos lapses_at = peers_[seat].mapped_at + timing_.lease;
+    if (!peers_[seat].served || context_.now >= lapses_at) continue;
+    served |= seat_bit(seat);
+    next = std::min(next, lapses_at);
+  }
+  alarmed_ |= refiller_.leave_to_link({served, served == 0 ? SeatSet{0} : heard()});
+  return next;
+}
+
+// A crash would take the chunks with it, and no quiet sync looks so far back.
+Nanos LinkedComputer::flush_chunks() {
+  if (unflushed_end_ == 0) return kNever;
+  const Nanos due = flushed_at_ + context_.timing.disk_sync / kFlushesOfChunks;
+  if (context_.now < due) return due;
+  flushed_at_ = context_.now;
+  alarmed_ = true;
+  journal_.flush();
+  if (std::exchange(unflushed_end_, 0) > backlog().first)
+    is_disk_needed() ? journal_.rush() : journal_.hurry();
+  return kNever;
+}
+
+void LinkedComputer::poll_link() {
+  const Nanos next = std::min({poll_maps(), supplier_.poll(), relieve_buses(), flush_chunks()});
+  link_timer_ = std::max(next, context_.now + Nanos{1});
+}
+
+Nanos LinkedComputer::poll_more() {
+  const bool alarmed = alarmed_;  // it is awake already
+  poll_link();
+  alarmed_ = alarmed;
+  return Computer::poll_more();
+}
+
+}  // namespace kestrel::protocol::core
