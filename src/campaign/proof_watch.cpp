@@ -35,6 +35,7 @@ bool keeps_to_proof(const adversary::FaultTape& tape, const vehicle::Vehicle& ve
   const analysis::Faults model = analysis::faults_of(vehicle, {.proof = true});
   BusSet dead = 0;
   for (const record::Fault& fault : tape.faults) {
+    if (fault.is_on_cross_link()) continue;
     if (model.crashes_only() ? !is_crash_or_omission(fault) : fault.kind == FaultKind::surge) return false;
     if (fault.kind == FaultKind::bus_down) dead |= fault.buses;
   }

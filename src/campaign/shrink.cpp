@@ -25,7 +25,10 @@ bool remove_node(sim::Job& job, NodeId node) {
     if (fault.node == node || fault.nodes == only(node)) return false;
     if (fault.node > node && fault.node < kMaxNodes) --fault.node;
     fault.nodes = (fault.nodes & below) | (fault.nodes >> 1 & ~below);
-    if (fault.kind == vehicle::FaultKind::split && fault.nodes == vehicle.all_nodes()) return false;
+    const NodeSet cabled = fault.bus == vehicle::BusChoice::link ? vehicle.computers() : vehicle.all_nodes();
+    if (fault.kind == vehicle::FaultKind::split &&
+        ((fault.nodes & cabled) == 0 || (cabled & ~fault.nodes) == 0))
+      return false;
   }
   return vehicle.nodes.size() >= 3 && std::popcount(vehicle.computers()) > 2 * vehicle.bound.crashes;
 }
@@ -136,7 +139,9 @@ class Shrinker {
     const int candidates = std::min(static_cast<int>(best_.vehicle.nodes.size()), kMostVictimsTried);
     for (std::size_t index = 0; index < best_.scenario.faults.size(); ++index) {
       const NodeId drawn = best_.scenario.faults[index].node;
-      if (best_.scenario.faults[index].segment) continue;
+      if (best_.scenario.faults[index].segment ||
+          best_.scenario.faults[index].bus == vehicle::BusChoice::link)
+        continue;
       if (drawn != vehicle::kAnyNode && drawn != vehicle::kLeaderNode) continue;
       for (NodeId node = 0; node < candidates; ++node) {
         if (attempt([&](sim::Job& job) { job.scenario.faults[index].node = node; })) break;

@@ -42,11 +42,12 @@ struct Spec {
   bool stock = false;  // the random vehicles have stock adapters
   bool fd = false;     // they have CAN FD
   Provocation provoke = Provocation::none;
+  bool cross_link = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
-                                   variations, no_random_faults, stock, fd, provoke)
+                                   variations, no_random_faults, stock, fd, provoke, cross_link)
 
 class Suite {
  public:

@@ -46,6 +46,7 @@ class CampaignCommand : public Command {
         baseline_argument(baseline_),
         {"--stock", &spec_.stock, "Draw vehicles that have stock adapters"},
         {"--fd", &spec_.fd, "Draw vehicles that have CAN FD, and their data rates"},
+        {"--cross-link", &spec_.cross_link, "Draw vehicles that have a cross-link, and its rate"},
         {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
         {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
         {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
@@ -114,6 +115,8 @@ class CampaignCommand : public Command {
 
  private:
   void complete_plan() {
+    if (spec_.cross_link && (spec_.exhaustive || !vehicle_.empty()))
+      throw InputError("--cross-link is for random vehicles; give your own one cross_link_mbit_s");
     if (spec_.every_pair && !spec_.exhaustive) throw InputError("--every-pair needs --exhaustive");
     if (spec_.exhaustive && (spec_.relentless || seeds_ || first_seed_ || duration_s_ || !vehicle_.empty())) {
       throw InputError("--exhaustive has its own vehicle and faults, and takes no seeds or duration");

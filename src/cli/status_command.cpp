@@ -52,6 +52,10 @@ void print(const json& status) {
              status.at("time_s").get<double>(), health_text(status),
              status.at("leader").is_null() ? "none" : status.at("leader").get<std::string>(),
              status.at("view").size(), nodes.size(), bus_text(status, "a"), bus_text(status, "b"));
+  if (const auto link = status.find("cross_link"); link != status.end()) {
+    fmt::print("link:   {} Mbit/s ({}), {} bytes carried\n", link->at("mbit_s").get<double>(),
+               link->at("state").get<std::string>(), link->at("carried_bytes").dump());
+  }
   for (const json& fault : status.at("faults")) fmt::print("fault:  {}\n", standing_fault_text(fault));
   fmt::print("so far: {} messages accepted, {} refused\n", status.at("accepted").dump(),
              status.at("refused").dump());

@@ -111,7 +111,7 @@ class TimeChart {
 }
 
 function describeFault(detail, [at, until, kind, node, buses]) {
-  const where = [detail.nodes[node], [null, "bus a", "bus b", "both buses"][buses]].filter(Boolean);
+  const where = [detail.nodes[node], [null, "bus a", "bus b", "both buses", "cross-link"][buses]].filter(Boolean);
   return [words(kind), ...where].join(", ") + `\nat ${instant(at)}` + (until > at ? ` for ${ms(until - at)}` : "");
 }
 
@@ -149,6 +149,7 @@ function loadLane(bus, { from, step, permille }) {
   } };
 }
 
+const CROSS_LINK = 4;  // among a fault's buses
 const OPEN_ENDED = ["pause", "link_down", "bus_off", "bus_down", "split", "babble", "surge", "noise", "disk_full", "sync_fail", "wrong_plan"];
 const endOfFault = ([at, until, kind]) => until >= 0 ? until : OPEN_ENDED.includes(kind) ? Infinity : at;
 
@@ -198,14 +199,16 @@ function nodeLanes(detail, faults) {
 }
 
 function showTimeline(chart, { summary, detail }) {
-  const onBus = ([, , kind, node]) => node < 0 || ["omission", "flip", "last_bit", "burst"].includes(kind);
+  const onBus = ([, , kind, node, buses]) => node < 0 || buses === CROSS_LINK || ["omission", "flip", "last_bit", "burst"].includes(kind);
   const busFaults = detail.faults.filter(onBus);
+  const linkFaults = busFaults.filter(fault => fault[4] === CROSS_LINK);
   const gap = { height: 8, paint() {} };
   const lanes = [
     ...Object.entries(summary.latency_us).flatMap(([name, { deadline, messages }]) =>
       messages ? [latencyLane(name, deadline, detail.latency[name])] : []),
     loadLane(0, detail.load), loadLane(1, detail.load), gap,
     ...[0, 1].map(bus => faultLane(detail, `bus ${"ab"[bus]} faults`, busFaults.filter(fault => !fault[4] || fault[4] >> bus & 1))),
+    ...(linkFaults.length ? [faultLane(detail, "cross-link faults", linkFaults)] : []),
     viewLane(detail), ...(summary.program_failures.length ? [failureLane(summary.program_failures)] : []), gap,
     ...nodeLanes(detail, detail.faults.filter(fault => !onBus(fault))),
   ];

@@ -21,6 +21,7 @@ std::string fault_text(const vehicle::Vehicle& vehicle, const record::Fault& fau
   std::string text = spaced(name_of(fault.kind));
   if (fault.kind == vehicle::FaultKind::repair) text += " of " + spaced(name_of(fault.ends));
   if (fault.node != kNoNode) text += ", " + vehicle.nodes[fault.node].name;
+  if (fault.is_on_cross_link()) return text + ", cross-link";
   if (fault.buses != 0) text += fault.buses == 1 ? ", bus a" : fault.buses == 2 ? ", bus b" : ", both buses";
   return text;
 }

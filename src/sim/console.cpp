@@ -24,8 +24,7 @@ std::string_view state_of(const Engine& engine, NodeId node) {
 Json describe_fault(const record::Fault& fault, const vehicle::Vehicle& vehicle) {
   Json described{{"kind", name_of(fault.kind)}};
   if (fault.node != kNoNode) described["node"] = vehicle.nodes[fault.node].name;
-  if (fault.buses != 0)
-    described["bus"] = fault.buses == kBothBuses ? "both" : kBusNames[std::countr_zero(fault.buses)];
+  if (fault.buses != 0) described["bus"] = vehicle::name_of_buses(fault.buses);
   described["since_s"] = Seconds(fault.at).count();
   if (fault.until != kNever) described["until_s"] = Seconds(fault.until).count();
   return described;
@@ -93,6 +92,11 @@ Json Console::status(bool stopped) const {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     report["bus_state"][kBusNames[bus]] = name_of(standing.health.buses[bus]);
     report["bus_load"][kBusNames[bus]] = standing.load[bus];
+  }
+  if (vehicle.hardware.has_cross_link()) {
+    report["cross_link"] = {{"state", name_of(standing.health.cross_link)},
+                            {"mbit_s", vehicle.hardware.cross_link_mbit_s()},
+                            {"carried_bytes", simulation_.cross_link().carried_bytes()}};
   }
   report["log"] = {{"short_of_copies", standing.shortfall.short_of_copies},
                    {"to_refill", standing.shortfall.to_refill}};

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "deploy/cross_link.hpp"
 #include "record/writer.hpp"
 #include "sim/in_memory.hpp"
 #include "verify/checker.hpp"
@@ -22,7 +23,6 @@ constexpr double kCheckpointBytes = 250e3;
 // No record and log together come near this for each bit time.
 constexpr double kMostBytesForABit = 4;
 // See docs/disk.md. Each sync writes a block, and a disk drops only whole segments.
-constexpr double kEntryTagBytes = 2;
 constexpr double kBlockHeaderBytes = 40;
 constexpr double kBytesPastRetention = 2 << 20;
 
@@ -69,7 +69,11 @@ Footprint::Footprint(const vehicle::Vehicle& vehicle, const std::string& protoco
       kRecordedForAPayloadByte * payload + kRecordedForAMessage * messages + kRecordedForAFrame * frames;
   if (disks_ == 0) return;
   const double syncs = static_cast<double>(trial.end.counters.at("syncs")) / Seconds(trial.end.at).count();
-  log_bytes_ = payload + kEntryTagBytes * messages + kBlockHeaderBytes * std::min(messages, syncs / disks_);
+  const double entry_bytes = deploy::log_bytes_a_second(vehicle);
+  log_bytes_ = entry_bytes + kBlockHeaderBytes * std::min(messages, syncs / disks_);
+  link_mbit_s_ = vehicle.hardware.cross_link_mbit_s();
+  least_link_mbit_s_ = std::ceil(deploy::kLeastLinkMargin * 8 * entry_bytes / 1e3) / 1e3;
+  link_refill_ = deploy::link_refill_time(vehicle, entry_bytes * Seconds(log_length()).count());
 
   const double spare = 1 - std::reduce(trial.load[0].begin(), trial.load[0].end());
   if (spare < 0.005) return;
@@ -105,22 +109,46 @@ std::string Footprint::text() const {
   if (disks_ == 0) return text + " for the record, unless --keep bounds it.\n";
   text += fmt::format(": {} for the record, unless --keep bounds it, and {} for each computer's log.\n",
                       size_text(bytes_after(kDay, kNever, 0)), size_text(log_bytes_after(kDay)));
-  const std::optional<Seconds> refill = refill_after(retention_ == kNever ? kDay : retention_);
-  if (!refill) return text + "The bus has next to no time to spare for refilling a replaced disk.\n";
-  return text + fmt::format("A replaced disk is refilled within about {} {}.\n", time_text(*refill),
-                            retention_ == kNever
-                                ? "for each day of log, unless disk_retention_s bounds the log"
-                                : "once the log has grown to disk_retention_s");
+  return text + refill_text();
+}
+
+Nanos Footprint::log_length() const { return retention_ == kNever ? kDay : retention_; }
+
+std::string Footprint::refill_text() const {
+  const std::optional<Seconds> on_buses = refill_after(log_length());
+  const auto within = [&](Seconds time) {
+    return fmt::format("A replaced disk is refilled within about {} {}.\n", time_text(time),
+                       retention_ == kNever ? "for each day of log, unless disk_retention_s bounds the log"
+                                            : "once the log has grown to disk_retention_s");
+  };
+  const std::string no_time = "The bus has next to no time to spare for refilling a replaced disk.\n";
+  if (link_refill_) {
+    const std::string text = within(std::min(*link_refill_, on_buses.value_or(*link_refill_)));
+    return text + fmt::format("That counts on the cross-link of {} Mbit/s. ", link_mbit_s_) +
+           (on_buses ? fmt::format("If it fails, the buses need {}.\n", time_text(*on_buses)) : no_time);
+  }
+  const std::string text = on_buses ? within(*on_buses) : no_time;
+  if (link_mbit_s_ == 0) return text;
+  return text + fmt::format("The cross-link promises no shorter time, since it has under {} Mbit/s.\n",
+                            least_link_mbit_s_);
 }
 
 nlohmann::ordered_json Footprint::json() const {
-  const Nanos log = retention_ == kNever ? kDay : retention_;
-  const std::optional<Seconds> refill = refill_after(log);
-  return {{"day_bytes", std::llround(bytes_after(kDay, kNever, disks_))},
-          {"day_record_bytes", std::llround(bytes_after(kDay, kNever, 0))},
-          {"day_log_bytes", std::llround(log_bytes_after(kDay))},
-          {"refill_s", refill ? nlohmann::ordered_json(std::ceil(refill->count())) : nullptr},
-          {"refill_of_s", Seconds(log).count()}};
+  const auto seconds = [](std::optional<Seconds> time) {
+    return time ? nlohmann::ordered_json(std::ceil(time->count())) : nullptr;
+  };
+  const std::optional<Seconds> on_buses = refill_after(log_length());
+  const bool by_link = link_refill_ && (!on_buses || link_refill_ < on_buses);
+  nlohmann::ordered_json told{{"day_bytes", std::llround(bytes_after(kDay, kNever, disks_))},
+                              {"day_record_bytes", std::llround(bytes_after(kDay, kNever, 0))},
+                              {"day_log_bytes", std::llround(log_bytes_after(kDay))},
+                              {"refill_s", seconds(by_link ? link_refill_ : on_buses)},
+                              {"refill_of_s", Seconds(log_length()).count()}};
+  if (link_mbit_s_ == 0) return told;
+  told["refill_on_buses_s"] = seconds(on_buses);
+  told["cross_link"] = {
+      {"mbit_s", link_mbit_s_}, {"least_mbit_s", least_link_mbit_s_}, {"refill_s", seconds(link_refill_)}};
+  return told;
 }
 
 void warn_if_too_large(const Job& job, Nanos keep, int runs, int disks, const std::filesystem::path& folder) {

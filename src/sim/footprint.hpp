@@ -25,12 +25,20 @@ class Footprint {
   // What Recovery promises for the log of a run that long. Nothing if the bus has no time to spare.
   [[nodiscard]] std::optional<Seconds> refill_after(Nanos duration) const;
 
+  // Of the log that is meant: a day's, or all that is retained.
+  [[nodiscard]] Nanos log_length() const;
+  [[nodiscard]] std::string refill_text() const;
+
   int disks_;
   Nanos retention_;
   // Each for a second of bus time.
   double record_bytes_ = 0;
   double log_bytes_ = 0;
   std::optional<double> seconds_to_copy_;
+  // If it has a cross-link and a log.
+  double link_mbit_s_ = 0;
+  double least_link_mbit_s_ = 0;
+  std::optional<Seconds> link_refill_;
 };
 
 // Says so on standard error if so many runs of that job, with so many disks each, will not fit there.

@@ -18,6 +18,7 @@ std::vector<std::string> Health::troubles(Nanos last_accept) const {
     if (buses[bus] < BusState::working)
       found.push_back(fmt::format("bus {:c} {}", 'a' + bus, name_of(buses[bus])));
   }
+  if (cross_link < BusState::working) found.push_back(fmt::format("cross-link {}", name_of(cross_link)));
   if (has_group && nodes_out != 0)
     found.push_back(fmt::format("{} node{} out", nodes_out, nodes_out > 1 ? "s" : ""));
   if (failing_disks != 0)

@@ -17,7 +17,7 @@ enum class BusState : std::uint8_t {
   silent,     // it has carried no frame of late
   disturbed,  // some of its recent frames failed, it is noisy, or some node cannot use it
   working,
-  absent,  // the vehicle has only the other one
+  absent,  // the vehicle has only the other one, or no cross-link
 };
 std::string_view name_of(BusState state);
 
@@ -32,6 +32,7 @@ struct alignas(8) Health {
   bool has_group = false;
   bool accepts : 1 = false;  // what is submitted
   bool log_is_whole : 1 = false;
+  BusState cross_link : 3 = BusState::absent;
   bool stopped = false;  // by `kestrel step`, while the rest of its fleet runs
 
   // In words. Empty only if all has been seen to be well.

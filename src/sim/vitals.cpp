@@ -157,7 +157,10 @@ Standing Vitals::standing(const Engine& engine, Nanos now) const {
                          std::max(seen_until_ - windows_[0].from, Nanos{1});
   }
   NodeSet failing_disks = 0;
+  if (vehicle_.hardware.has_cross_link()) health.cross_link = BusState::working;
   for (const record::Fault& fault : faults_in_force(engine, now)) {
+    if (fault.is_on_cross_link())
+      health.cross_link = std::min(BusState{health.cross_link}, state_under(fault.kind));
     if (fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail)
       failing_disks |= only(fault.node);
     for (BusId bus = 0; bus < kBusCount; ++bus) {

@@ -159,6 +159,8 @@ void Reading::on_delivery(const record::Delivery& delivery) {
 
 void Reading::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
+  refill_.on_any_fault(fault);
+  if (fault.is_on_cross_link()) return;
   if (fault.kind == FaultKind::scarce) return refill_.on_scarce_line(fault);
   if (fault.kind == FaultKind::refilled) return refill_.on_refilled_line(fault);
   if (fault.kind == FaultKind::unrecorded) return context_.verdict.unrecorded.push_back(fault);

@@ -19,6 +19,8 @@ class Refill {
   void on_holding(const record::Holding& holding);
   // Call after the situation has taken note.
   void on_fault(const record::Fault& fault);
+  // Those of the cross-link too, which nothing else is told of.
+  void on_any_fault(const record::Fault& fault) { pace_.link().on_fault(fault); }
   void on_scarce_line(const record::Fault& line);
   void on_refilled_line(const record::Fault& line);
   // Call whenever the situation has changed, and at next_due().
@@ -30,9 +32,9 @@ class Refill {
   void catch_up();
 
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
-                       era_starts_, used_, retained_from_, accepted_bits_, accepted_frames_, accepts_,
-                       correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_, disk_faults_,
-                       disks_may_be_old_, reported_, unlisted_, next_due_);
+                       era_starts_, used_, retained_from_, accepted_bits_, accepted_bytes_, accepted_frames_,
+                       accepts_, correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_,
+                       disk_faults_, disks_may_be_old_, reported_, unlisted_, next_due_);
 
  private:
   using Position = record::Position;
@@ -72,6 +74,7 @@ class Refill {
   Position retained_from_ = 0;
   std::vector<double> plain_bits_;  // by stream
   double accepted_bits_ = 0;
+  std::uint64_t accepted_bytes_ = 0;
   std::uint64_t accepted_frames_ = 0;
   std::uint64_t accepts_ = 0;
 

@@ -26,7 +26,7 @@ NodeSet RefillPace::fit() const {
   return context_->situation.rejoin_clock().runs ? health.correct & ~health.bad_disks & ~health.leaving : 0;
 }
 
-NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry) {
+NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry) {
   running_ = false;
   if (replaced_ == 0) return 0;
   Situation& situation = context_->situation;
@@ -58,24 +58,34 @@ NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry) {
   if (situation.spare_time() - spare_then_ >= *needed_) copied_at_ = std::min(copied_at_, situation.now());
   const NodeSet owed = replaced_ & fit_ & neglected & ~late_;
   running_ = owed != 0;
+  const double bytes = static_cast<double>(entries) * bytes_of_an_entry;
+  const std::optional<Nanos> linked_since = link_.overdue(context_->vehicle, since_, situation.now(), bytes);
+  if (owed == 0) return whole;
   if (copied_at_ != kNever &&
-      situation.now() > since_ + std::chrono::seconds(1) + (copied_at_ - since_) * 5 / 4)
-    for_each_node(owed, [&](NodeId node) { report(node, copies); });
+      situation.now() > since_ + std::chrono::seconds(1) + (copied_at_ - since_) * 5 / 4) {
+    report(owed, copies, since_,
+           fmt::format("the spare capacity needed only {} to copy the log", millis(copied_at_ - since_)));
+  } else if (linked_since) {
+    report(owed, copies, *linked_since,
+           fmt::format("the cross-link was faultless, and the log had only {:.0f} bytes", bytes));
+  }
   return whole;
 }
 
-void RefillPace::report(NodeId node, const Copies& copies) {
-  late_ |= only(node);
+void RefillPace::report(NodeSet nodes, const Copies& copies, Nanos since, const std::string& although) {
+  late_ |= nodes;
   const Nanos now = context_->situation.now();
-  context_->breach(Promise::recovery, "refill-time", now, [&]() -> CheckContext::Description {
-    std::uint64_t missing = 0;
-    for (const auto& [holders, alike] : copies.by_holders())
-      missing += holders.accepted && holders.real != 0 && !contains(holders.synced, node) ? alike.entries : 0;
-    return {fmt::format(
-        "the replaced disk of {} could be refilled from {}, and still lacked {} entries {} later, although "
-        "the "
-        "spare capacity needed only {} to copy the log",
-        context_->name(node), millis(since_), missing, millis(now - since_), millis(copied_at_ - since_))};
+  for_each_node(nodes, [&](NodeId node) {
+    context_->breach(Promise::recovery, "refill-time", now, [&]() -> CheckContext::Description {
+      std::uint64_t missing = 0;
+      for (const auto& [holders, alike] : copies.by_holders())
+        missing +=
+            holders.accepted && holders.real != 0 && !contains(holders.synced, node) ? alike.entries : 0;
+      return {
+          fmt::format("the replaced disk of {} could be refilled from {}, and still lacked {} entries {} "
+                      "later, although {}",
+                      context_->name(node), millis(since), missing, millis(now - since), although)};
+    });
   });
 }
 

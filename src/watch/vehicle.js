@@ -8,7 +8,7 @@ function showFacts(line, standing) {
     line.leader && `leader ${line.leader}`, line.machine && `on ${line.machine}`, line.standby && `standby on ${line.standby}`].filter(Boolean).join(", ");
   Object.assign(byId("condition"), { className: `badge ${line.condition}`, textContent: line.condition });
   const inForce = (standing?.status?.faults ?? []).map(({ kind, node, bus, since_s: since }) =>
-    `${[words(kind), node, bus && (bus === "both" ? "both buses" : `bus ${bus}`)].filter(Boolean).join(", ")} since ${since.toFixed(3)} s`);
+    `${[words(kind), node, bus && ({ both: "both buses", link: "cross-link" }[bus] ?? `bus ${bus}`)].filter(Boolean).join(", ")} since ${since.toFixed(3)} s`);
   byId("troubles").className = line.condition;
   byId("troubles").replaceChildren(...[...troublesOf(line), ...(standing?.failures ?? []).slice(0, 3).map(failure => failure.text),
     ...(inForce.length ? [`Faults in force: ${inForce.join("; ")}`] : [])].map(text => element("li", {}, text)));

@@ -234,7 +234,7 @@ class History:
     def _other(self, line: Line) -> None:
         self.end = max(self.end, line["t"])
         if line["ev"] == "fault":
-            self.faults.append(line)
+            self.faults += [line] * (line.get("bus") != "link")  # those of the cross-link excuse nothing
         elif line["ev"] == "excluded":
             self.exclusions.append(line)
             if (stint := self._open.pop(line["node"], None)) and stint.life == line["life"]:

@@ -147,6 +147,47 @@ TEST_F(Refilling, AReplacedDiskIsWholeWithinASecondAndAQuarterMoreThanTheSpareCa
   EXPECT_THAT(breaches(), IsEmpty()) << "it is no longer retained";
 }
 
+// The log has 4,004 bytes, which take 32 ms at 1 Mbit/s. So the link's time is 1,114 ms, and the buses'
+// 1,853.
+class RefillingByLink : public Refilling {
+ protected:
+  RefillingByLink() {
+    vehicle().hardware.cross_link_kbit_s = 1000;
+    load(can::Purpose::data, 9, 3s);
+    swap(kFcA);
+  }
+
+  void cut_link(Nanos until) {
+    faults.push_back({.at = now, .until = until, .kind = FaultKind::bus_down, .buses = vehicle::kCrossLink});
+  }
+};
+
+TEST_F(RefillingByLink, ADiskIsWholeWithinASecondTenSyncsAndTwiceWhatTheLinkNeeds) {
+  traffic(1100ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  traffic(30ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+  vehicle().hardware.cross_link_kbit_s = 25;
+  EXPECT_THAT(breaches(), IsEmpty()) << "that is under four times the log's rate";
+}
+
+TEST_F(RefillingByLink, ItsFaultsGiveTheLinkItsTimeAgain) {
+  cut_link(now + 300ms);
+  traffic(1400ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  traffic(50ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+}
+
+TEST_F(RefillingByLink, ItsFaultsGiveTheBusesNoMoreTime) {
+  traffic(1s);
+  cut_link(kNever);
+  traffic(800ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  traffic(110ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+}
+
 // A kill can take the drop out of the record.
 TEST_F(Refilling, ADiskNeedNotBeRefilledBelowTheLimitThatItStartsWith) {
   swap(kFcA);
