@@ -25,6 +25,7 @@ class NodeCommand final : public Command {
         {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
         {"--can", &interface_, "Run one node in real time on this SocketCAN interface"},
         {"--segment", &segments_, "SEGMENT=INTERFACE,...: with --can, the segments of a gateway"},
+        {"--cross-link", &cross_link_, "HOST:PORT: with --can, the broadcast address of the cross-link"},
         {"--dir", &dir_, "Over TCP or with --can, the folder for the disks and logs of this machine's nodes"},
         {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
   }
@@ -34,9 +35,11 @@ class NodeCommand final : public Command {
     if (interface_) {
       if (names_.size() != 1 || dir_.empty())
         throw vehicle::InputError("use: kestrel node --can INTERFACE VEHICLE NODE --dir DIR");
-      return run_on_can({*interface_, dir_, names_[0], segments_}, vehicle::load_vehicle(address_));
+      return run_on_can({*interface_, dir_, names_[0], segments_, cross_link_},
+                        vehicle::load_vehicle(address_));
     }
     if (!segments_.empty()) throw vehicle::InputError("--segment needs --can");
+    if (!cross_link_.empty()) throw vehicle::InputError("--cross-link needs --can");
     const bool remote = address_.starts_with(link::kTcpScheme);
     if (!remote && !dir_.empty())
       throw vehicle::InputError("--dir is for TCP: here the disks are in the run's folder");
@@ -114,6 +117,7 @@ class NodeCommand final : public Command {
   std::optional<std::string> interface_;
   std::vector<std::string> names_;
   std::vector<std::string> segments_;
+  std::string cross_link_;
   std::filesystem::path dir_;
   int wait_s_ = 30;
 };

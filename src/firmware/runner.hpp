@@ -1,8 +1,8 @@
 // Hosts an Application on a Board, with no heap or exceptions. Where the simulator throws, this traps.
 #pragma once
 
-#include "firmware/board.hpp"
 #include "firmware/fitted.hpp"
+#include "firmware/linked_board.hpp"
 #include "firmware/sleeper.hpp"
 #include "node/application_host.hpp"
 #include "protocol/core/memory.hpp"
@@ -20,6 +20,13 @@ class Runner : public node::ApplicationHost {
   // Returns when the node has left, or has been told to switch off and has its outcomes, within a second.
   // A computer also waits for as long as the others' may take.
   void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
+  // The same, for a stack that has a cross-link.
+  template <class Stack>
+  requires kIsLinked<Stack>
+  void run(LinkedBoard& board, Stack& stack, const protocol::core::Plan& plan) {
+    LinkServer server(board, stack, vehicle_.hardware.cross_link_bitrate());
+    run(server, stack, plan);
+  }
 
  protected:
   void on_deliver(node::Position first, std::span<const protocol::Entry> entries) override;
@@ -44,10 +51,11 @@ class Runner : public node::ApplicationHost {
   bool over_ = false;
 };
 
-// The whole life of a node. `Stack` is core::Computer or core::Node. False if `memory` is too small.
+// The whole life of a node. `Stack` is core::Node, core::Computer or core::LinkedComputer. False if `memory`
+// is too small.
 template <class Stack>
-bool fly(Board& board, const Boot& boot, node::Application& application, const protocol::core::Plan& plan,
-         const vehicle::Vehicle& vehicle, std::span<std::byte> memory) {
+bool fly(BoardFor<Stack>& board, const Boot& boot, node::Application& application,
+         const protocol::core::Plan& plan, const vehicle::Vehicle& vehicle, std::span<std::byte> memory) {
   protocol::core::Arena arena(memory);
   Runner runner(boot, vehicle, application, arena);
   using Base = Fitted<Stack>;

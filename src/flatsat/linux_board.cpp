@@ -9,7 +9,8 @@ constexpr Nanos kLookEvery = std::chrono::microseconds(500);
 }  // namespace
 
 LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-                       const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop)
+                       const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop,
+                       LinkSocket* link)
     : socket_(interface, hardware.rejoin_time() / 2),
       stop_(stop),
       jitter_(hardware.jitter),
@@ -18,7 +19,8 @@ LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Har
       disk_(disk),
       segments_(segments),
       record_(record),
-      files_{{socket_.fd(), POLLIN, 0}, {stop_.fd(), POLLIN, 0}} {
+      link_(link),
+      files_{{socket_.fd(), POLLIN, 0}, {stop_.fd(), POLLIN, 0}, {-1, POLLIN, 0}} {
   for (const int descriptor : segments.descriptors()) files_.push_back({descriptor, POLLIN, 0});
   if (disk.log) told_losses_ = disk.log->losses();
 }
@@ -71,6 +73,7 @@ firmware::Input LinuxBoard::wait(Nanos until) {
     if (now >= until) return {now};
     segments_.write(now, kNever);
     if (heard_at != kNever) return {now, segments_.take(now), Kind::segment};
+    if (link_ != nullptr && link_->look(disk_.own.run())) return {now};
     busy_ = false;
     stops = sleep(now, until);
   }
@@ -83,6 +86,7 @@ bool LinuxBoard::sleep(Nanos now, Nanos until) {
   due_ = std::min(until, now + (looks ? kLookEvery : pause_ / 2));
   const auto seconds = std::chrono::floor<std::chrono::seconds>(due_ - now);
   const timespec timeout{seconds.count(), (due_ - now - seconds).count()};
+  if (link_ != nullptr) files_[2].fd = link_->fd();
   ::ppoll(files_.data(), files_.size(), &timeout, nullptr);
   return files_[1].revents != 0 && stop_.take();
 }

@@ -5,9 +5,10 @@
 #include <poll.h>
 
 #include "disk/disk_log.hpp"
-#include "firmware/board.hpp"
+#include "firmware/linked_board.hpp"
 #include "flatsat/lasting_fault.hpp"
 #include "flatsat/life_record.hpp"
+#include "flatsat/link_socket.hpp"
 #include "flatsat/own_disk.hpp"
 #include "flatsat/segment_sockets.hpp"
 #include "flatsat/stop_signal.hpp"
@@ -21,14 +22,17 @@ struct Disk {
   std::unique_ptr<disk::DiskLog> log;  // null unless the node is a computer
 };
 
-class LinuxBoard final : public firmware::Board, can::Controllers {
+class LinuxBoard final : public firmware::LinkedBoard, can::Controllers {
  public:
-  // To be kept from running for `pause` or more counts as one.
+  // To be kept from running for `pause` or more counts as one. `link` is null unless it has a cross-link.
   LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-             const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop);
+             const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop,
+             LinkSocket* link);
 
   [[nodiscard]] can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos until) override;
+  void broadcast(ByteSpan datagram) override { link_->broadcast(disk_.own.run(), datagram); }
+  ByteSpan receive() override { return link_->take(); }
   // Looks at the disk. The stack hears of a loss only with its next sync.
   bool disk_has_untold_loss();
 
@@ -54,6 +58,7 @@ class LinuxBoard final : public firmware::Board, can::Controllers {
   const Disk& disk_;
   SegmentSockets& segments_;
   LifeRecord& record_;
+  LinkSocket* link_;
   std::vector<pollfd> files_;
   can::Frame handed_;       // last
   bool unwritten_ = false;  // the kernel has yet to take that

@@ -17,7 +17,7 @@
 #include "node/gateways.hpp"
 #include "node/log_options.hpp"
 #include "os/inheritance.hpp"
-#include "protocol/core/computer.hpp"
+#include "protocol/core/crosslink/linked_computer.hpp"
 #include "protocol/core/on_stock_adapter.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
@@ -63,6 +63,15 @@ void require_segments(const Placement& placement, const vehicle::Vehicle& vehicl
       throw InputError("a segment needs an interface of its own");
     if (const auto flaw = unfitness(given->second, segment.bitrate)) throw InputError(*flaw);
   }
+}
+
+std::optional<LinkSocket> link_of(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self,
+                                  const socketcan::Interface& interface) {
+  const bool is_given = !placement.cross_link.empty();
+  if (is_given && !vehicle.hardware.has_cross_link())
+    throw InputError(fmt::format("--cross-link: {} has no cross_link_mbit_s in [hardware]", vehicle.name));
+  if (!vehicle.hardware.has_cross_link() || !vehicle.nodes[self].is_computer()) return std::nullopt;
+  return LinkSocket(is_given ? placement.cross_link : LinkSocket::default_address(interface.index));
 }
 
 std::optional<can::Frame> await_frame(socketcan::Socket& socket, Nanos patience, auto is_wanted) {
@@ -151,6 +160,7 @@ void Placement::put_in_environment() const {
   ::setenv("KESTREL_DIR", absolute(folder).c_str(), 1);
   ::setenv("KESTREL_NODE", node.c_str(), 1);
   ::setenv("KESTREL_SEGMENTS", fmt::to_string(fmt::join(segments, " ")).c_str(), 1);
+  ::setenv("KESTREL_CROSS_LINK", cross_link.c_str(), 1);
   ::setenv("KESTREL_COMMAND", std::to_string(::getpid()).c_str(), 1);
   ::unsetenv("KESTREL_BUS");
 }
@@ -165,6 +175,7 @@ std::optional<Placement> Placement::from_environment() {
   const char* segments = std::getenv("KESTREL_SEGMENTS");
   std::istringstream words(segments != nullptr ? segments : "");
   for (std::string word; words >> word;) placement.segments.push_back(word);
+  if (const char* link = std::getenv("KESTREL_CROSS_LINK")) placement.cross_link = link;
   return placement;
 }
 
@@ -184,6 +195,9 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
   if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
   socketcan::Socket trial(interface);
   require_segments(placement, vehicle, *self);
+  if (link_of(placement, vehicle, *self, interface) && placement.cross_link.empty() &&
+      !interface.is_virtual())
+    std::fputs("kestrel: without --cross-link, the cross-link reaches only this machine\n", stderr);
   NodeFolder(placement.folder, placement.node).prepare(vehicle);
   if (!vehicle.nodes[*self].is_computer()) return;
   const deploy::CoreLayout layout(vehicle::without_retired_load(vehicle));
@@ -211,7 +225,9 @@ void run(const Placement& placement, node::Application& application) {
   // Last, so that no frames pile up in the socket while the disk is read.
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);
-  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record, stop_signal);
+  std::optional<LinkSocket> link = link_of(placement, vehicle, self, interface);
+  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record, stop_signal,
+                   link ? &*link : nullptr);
   const node::Gateways gateways(vehicle, self, segments, application);
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
@@ -221,8 +237,8 @@ void run(const Placement& placement, node::Application& application) {
                             .life = record.life(),
                             .self = self};
   try {
-    (disk.log ? fly<core::Computer> : fly<core::Node>)(plan, vehicle, boot, board, gateways.front(), record,
-                                                       disk);
+    const auto fly_it = link ? fly<core::LinkedComputer> : disk.log ? fly<core::Computer> : fly<core::Node>;
+    fly_it(plan, vehicle, boot, board, gateways.front(), record, disk);
   } catch (const InputError&) {
     if (own.is_refused()) record.note_refusal();
     throw;

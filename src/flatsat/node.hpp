@@ -14,6 +14,7 @@ struct Placement {
   std::filesystem::path folder;
   std::string node;
   std::vector<std::string> segments{};  // of a gateway, each as SEGMENT=INTERFACE
+  std::string cross_link{};             // its address, or empty for the default
 
   // The node then lives only while this process locks the byte of the node's lock file that has its id.
   void put_in_environment() const;

@@ -21,6 +21,10 @@ class OwnDisk {
   [[nodiscard]] std::shared_ptr<disk::Medium> medium() const { return medium_; }
   [[nodiscard]] bool is_refused() const { return refused_; }
   [[nodiscard]] RunName overheard() const { return overheard_; }
+  // That which its stack may take part in now, or kNoRun.
+  [[nodiscard]] RunName run() const {
+    return roll_ && roll_->has_settled() && roll_->lets_stack_on() ? roll_->run() : kNoRun;
+  }
   // Whether files have come or gone since the last call.
   bool has_changed();
   // Before the node starts, so that a refusal changes nothing. It waits only briefly for an answer.

@@ -15,8 +15,7 @@ class Holdings {
     const bool gained = change == disk::Change::written || change == disk::Change::synced;
     if (change == disk::Change::inventory) delivered_ = {};  // some of that may be what was lost
     if (gained && delivered_.covers(range)) return;
-    // A page's entries are written one by one.
-    if (change == disk::Change::written && !news.empty() && news.back().kind == written &&
+    if (joins_writes && change == disk::Change::written && !news.empty() && news.back().kind == written &&
         news.back().at == at && news.back().end == range.first && range.end == range.first + 1) {
       news.back().end = range.end;
       return;
@@ -32,6 +31,7 @@ class Holdings {
   }
 
   std::vector<record::Holding> news;
+  bool joins_writes = false;  // of one instant. A cross-link brings millions of entries, one by one.
 
  private:
   disk::RangeSet delivered_;

@@ -7,6 +7,7 @@ void Software::connect_cross_link() {
   link_end_ = dynamic_cast<protocol::LinkEnd*>(stack_);
   if (link_end_ == nullptr) return;
   link_end_->connect(*this, vehicle().hardware.cross_link_bitrate());
+  holdings_.joins_writes = true;
   datagram_ = std::make_unique<DatagramJoiner>();
 }
 

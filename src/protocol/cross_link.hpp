@@ -40,7 +40,7 @@ class LinkEnd {
   virtual void connect(CrossLink& link, std::int64_t bits_a_second) = 0;
   // The bytes may be anything, and need last only for the call.
   virtual void on_datagram(Nanos now, ByteSpan datagram) = 0;
-  // Call when link_timer() is reached. That may change in these calls and in Stack::act.
+  // Call when link_timer() is reached. That may change in these calls and in Stack::act, which it needs.
   virtual void on_link_timer(Nanos now) = 0;
   [[nodiscard]] Nanos link_timer() const { return link_timer_; }
 

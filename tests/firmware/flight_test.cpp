@@ -26,7 +26,7 @@ constexpr const char* kVehicle = R"(
             {name = "imu", sender = "imu", class = "urgent", bytes = 8, period_ms = 5},
             {name = "camera", sender = "camera", class = "slow", bytes = 100, period_ms = 20}])";
 constexpr NodeId kNodes = 5, kCamera = 4;
-constexpr std::uint64_t kFirstFdSeed = 100;
+constexpr std::uint64_t kFirstFdSeed = 100, kFirstLinkSeed = 200;
 
 // It sends on its schedule, replays what it has missed, and holds all that it gets against the others' log.
 struct Pilot final : node::Application {
@@ -113,9 +113,12 @@ struct Flight : testing::TestWithParam<std::uint64_t> {
   Log log;
   std::deque<Pilot> lives;
   std::array<Pilot*, kNodes> pilots{};
-  Hangar hangar{vehicle::parse_vehicle(
-                    std::string(GetParam() >= kFirstFdSeed ? "data_bitrate = 4_000_000" : "") + kVehicle),
-                GetParam()};
+  Hangar hangar{
+      vehicle::parse_vehicle(std::string(GetParam() >= kFirstLinkSeed ? "hardware = {cross_link_mbit_s = 10}"
+                                         : GetParam() >= kFirstFdSeed ? "data_bitrate = 4_000_000"
+                                                                      : "") +
+                             kVehicle),
+      GetParam()};
 };
 
 TEST_P(Flight, EveryMessageIsOnTimeAndAcceptedThroughNoise) {
@@ -164,7 +167,44 @@ TEST_P(Flight, TheLogOutlivesAPowerCycle) {
   land();
 }
 
+struct LinkedFlight : Flight {
+  LinkedFlight() {
+    hangar.run_for(2s);
+    old = {log.begin()->first, log.rbegin()->first - 50};
+    hangar.cut_power(1);
+    hangar.replace_disk(1);
+    start(1);
+  }
+  [[nodiscard]] bool is_refilled() const {
+    const auto held = disk::DiskLog(hangar.disk_of(1), {.read_only = true}).held_from(0);
+    return held && held->first == old.first && held->end >= old.end;
+  }
+
+  protocol::Range old;  // 20 kB, which would take the whole bus for 0.3 s
+};
+
+TEST_P(LinkedFlight, ADiskIsRefilledAndALogReplayedSoonerThanTheBusCouldDoEither) {
+  hangar.run_for(60ms);
+  EXPECT_TRUE(is_refilled());
+  ASSERT_TRUE(pilots[1]->member && pilots[1]->host->replay(old));
+  hangar.run_for(10ms);
+  EXPECT_EQ(std::distance(pilots[1]->got.begin(), pilots[1]->got.lower_bound(old.end)), old.end - old.first);
+  hangar.run_for(100ms);
+  land();
+}
+
+TEST_P(LinkedFlight, TheBusRefillsAComputerThatCanSendOnTheLinkButHearsNothing) {
+  hangar[1].deafen_link();
+  hangar.run_for(60ms);
+  EXPECT_FALSE(is_refilled());
+  hangar.run_for(1s);
+  EXPECT_TRUE(is_refilled());
+  land();
+}
+
 // The seed also picks the node.
+INSTANTIATE_TEST_SUITE_P(CrossLink, LinkedFlight, testing::Values(kFirstLinkSeed));
+INSTANTIATE_TEST_SUITE_P(CrossLink, Flight, testing::Range(kFirstLinkSeed, kFirstLinkSeed + 2));
 INSTANTIATE_TEST_SUITE_P(CanFd, Flight, testing::Range(kFirstFdSeed, kFirstFdSeed + 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, Flight, testing::Range<std::uint64_t>(25, 30));
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "firmware/runner.hpp"
-#include "protocol/core/computer.hpp"
+#include "protocol/core/crosslink/linked_computer.hpp"
 #include "vehicle/random.hpp"
 
 namespace kestrel::firmware {
@@ -29,9 +29,14 @@ void HostBoard::live(std::uint32_t life, node::Application& application) {
                   .store = disk_ ? &*disk_ : nullptr,
                   .life = life,
                   .self = node_};
-  const auto fly_it = disk_ ? fly<protocol::core::Computer> : fly<protocol::core::Node>;
+  const auto with = [&](auto fly_it) {
+    return fly_it(static_cast<LinkedBoard&>(*this), boot, application, hangar_.layout_.plan(),
+                  hangar_.vehicle_, memory);
+  };
   try {
-    EXPECT_TRUE(fly_it(*this, boot, application, hangar_.layout_.plan(), hangar_.vehicle_, memory));
+    EXPECT_TRUE(!disk_                                       ? with(fly<protocol::core::Node>)
+                : hangar_.vehicle_.hardware.has_cross_link() ? with(fly<protocol::core::LinkedComputer>)
+                                                             : with(fly<protocol::core::Computer>));
   } catch (const PowerLoss&) {
     if (disk_) disk_->lose_power(boot.entropy);
   }
@@ -70,9 +75,23 @@ Input HostBoard::wait(Nanos until) {
       sync_ends_ = kNever;
       return {.now = now, .kind = disk_->finish_sync() ? Input::Kind::synced : Input::Kind::sync_failed};
     }
-    if (until <= now) return {now};
+    if (until <= now || !datagrams_.empty()) return {now};
   }
   throw PowerLoss();
+}
+
+void HostBoard::broadcast(ByteSpan datagram) {
+  for (const auto& board : hangar_.boards_) {
+    if (board && board.get() != this && board->disk_ && !board->link_is_deaf_)
+      board->datagrams_.emplace_back(datagram.begin(), datagram.end());
+  }
+}
+
+ByteSpan HostBoard::receive() {
+  if (datagrams_.empty()) return {};
+  received_ = std::move(datagrams_.front());
+  datagrams_.pop_front();
+  return received_;
 }
 
 void HostBoard::stall_for(Nanos span) { stalled_until_ = hangar_.wire_.now() + span; }
@@ -101,8 +120,10 @@ void HostBoard::hear(const wire::Report& report) {
 Nanos HostBoard::serve() {
   wire::Wire& wire = hangar_.wire_;
   const auto due = [&] {
-    return returned_ ? kNever
-                     : std::max(inputs_.empty() ? std::min(until_, sync_ends_) : kLongAgo, stalled_until_);
+    return returned_
+               ? kNever
+               : std::max(inputs_.empty() && datagrams_.empty() ? std::min(until_, sync_ends_) : kLongAgo,
+                          stalled_until_);
   };
   if (due() <= wire.now()) take_turn();
   for (; !commands_.empty() && commands_.front().at <= wire.now(); commands_.pop_front()) {

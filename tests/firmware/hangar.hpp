@@ -8,7 +8,7 @@
 
 #include "deploy/core_layout.hpp"
 #include "disk/disk_log.hpp"
-#include "firmware/board.hpp"
+#include "firmware/linked_board.hpp"
 #include "node/application.hpp"
 #include "wire/wire.hpp"
 
@@ -18,7 +18,7 @@ class Hangar;
 
 // One life of a node. `fly` does not return between inputs, so it has a thread, which takes turns with the
 // test's.
-class HostBoard final : Board, can::Controllers {
+class HostBoard final : LinkedBoard, can::Controllers {
  public:
   HostBoard(Hangar& hangar, NodeId node, std::uint32_t life, node::Application& application);
   HostBoard(const HostBoard&) = delete;
@@ -27,6 +27,7 @@ class HostBoard final : Board, can::Controllers {
 
   void switch_off() { inputs_.push_back({.kind = Input::Kind::switch_off}); }
   void stall_for(Nanos span);
+  void deafen_link() { link_is_deaf_ = true; }
   [[nodiscard]] bool has_returned() const { return returned_; }
 
  private:
@@ -41,6 +42,9 @@ class HostBoard final : Board, can::Controllers {
 
   can::Controllers& controllers() override { return *this; }
   Input wait(Nanos until) override;
+  // The link takes no time.
+  void broadcast(ByteSpan datagram) override;
+  ByteSpan receive() override;
   void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override {
     command(mailbox, can::AnyFrame(frame));
   }
@@ -66,10 +70,13 @@ class HostBoard final : Board, can::Controllers {
   std::deque<Input> inputs_;
   std::deque<can::AnyFrame> fd_frames_;  // the inputs point into these
   std::deque<Command> commands_;
+  std::deque<disk::Buffer> datagrams_;
+  disk::Buffer received_;
   can::Activity line_;
   Nanos until_{};
   Nanos stalled_until_{};
   Nanos sync_ends_ = kNever;
+  bool link_is_deaf_ = false;
   bool powered_ = true;
   bool returned_ = false;
   Side turn_ = Side::test;
@@ -85,6 +92,9 @@ class Hangar {
   // Cuts the power of its last life, if that is still on.
   void start(NodeId node, node::Application& application);
   void cut_power(NodeId node) { boards_[node].reset(); }
+  // Of a computer that is off.
+  void replace_disk(NodeId node) { media_[node] = disk::memory_medium(); }
+  [[nodiscard]] std::shared_ptr<disk::Medium> disk_of(NodeId node) const { return media_[node]; }
   void run_for(Nanos span);
   HostBoard& operator[](NodeId node) { return *boards_[node]; }
   wire::Wire& wire() { return wire_; }

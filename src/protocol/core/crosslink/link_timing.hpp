@@ -19,6 +19,8 @@ struct LinkTiming {
     eager_gap = std::max<Nanos>({4ms, 2 * answer, 20 * maps});
     idle_gap = std::max<Nanos>(200ms, eager_gap);
     lease = 3 * eager_gap;
+    bus_byte = 8 * plan.timing.bit / std::max<int>(plan.framing.ratio, 1);
+    if (chunk < std::int64_t{kMaxDatagramBytes} * bus_byte) credit = 2 * answer + (batch + 1) * chunk;
   }
 
   std::int64_t rate = 1;   // bits a second
@@ -27,7 +29,9 @@ struct LinkTiming {
   Nanos answer{};          // from a map until the answers to it have begun to come
   Nanos eager_gap{};       // from one of a computer's maps to the next, while some computer is eager
   Nanos idle_gap{};        // and otherwise
-  Nanos lease{};           // for which a map's flags hold
+  Nanos lease{};           // the longest for which a map's word holds
+  Nanos bus_byte{};        // no bus carries one in less
+  Nanos credit{};          // until a first batch has come and been told of, or 0 if a bus may be quicker
 };
 
 }  // namespace kestrel::protocol::core

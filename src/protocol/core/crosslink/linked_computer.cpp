@@ -8,6 +8,7 @@ constexpr int kFlushesOfChunks = 4;
 void LinkedComputer::connect(CrossLink& link, std::int64_t bits_a_second) {
   timing_ = LinkTiming(context_.plan, bits_a_second);
   port_.connect(link);
+  puller_.review();
 }
 
 void LinkedComputer::on_datagram(Nanos now, ByteSpan datagram) {
@@ -15,7 +16,11 @@ void LinkedComputer::on_datagram(Nanos now, ByteSpan datagram) {
   const std::optional<DatagramHead> head = DatagramPort::head_of(context_.plan, datagram);
   if (!head || head->sender == context_.seat) return;
   const ByteSpan body = DatagramPort::body_of(datagram);
-  head->body == DatagramHead::Body::map ? on_map(*head, body) : on_chunk(*head, body);
+  using enum DatagramHead::Body;
+  if (head->body == map) on_map(*head, body);
+  if (head->body == chunk) on_chunk(*head, body);
+  if (head->body == ask) courier_.on_ask(*head, body);
+  if (head->body == page) courier_.on_page(*head, body);
   poll_link();
 }
 
@@ -31,7 +36,7 @@ void LinkedComputer::on_synced(Nanos now, bool ok) {
 
 void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
   const Seat seat = head.sender;
-  peers_[seat] = {context_.now, head.eager, head.served};
+  peers_[seat] = {context_.now, context_.now + head.served_for, head.hears, head.eager};
   atlas_.on_map(seat, {context_.plan, map});
   for (const Range& range : atlas_.held_by(seat)) alarmed_ |= refiller_.on_gained(seat, range);
   if (seat == context_.seat) return;
@@ -68,12 +73,14 @@ Range LinkedComputer::backlog() const {
 }
 
 void LinkedComputer::send_map(const Puller::Want& want) {
-  const DatagramHead head{.sender = context_.seat,
-                          .first = first_map_at_ == kNever,
-                          .eager = is_eager(),
-                          .served = is_eager() && puller_.keeps_pace(),
-                          .server = want.server,
-                          .wanted = want.range};
+  const DatagramHead head{
+      .sender = context_.seat,
+      .first = first_map_at_ == kNever,
+      .eager = is_eager(),
+      .served_for = duration_cast<std::chrono::microseconds>(is_eager() ? puller_.lead() : Nanos{0}),
+      .hears = heard(),
+      .server = want.server,
+      .wanted = want.range};
   Lister lister = keeper();
   lister.live_from = backlog().end;
   lister.fresh = puller_.fresh();
@@ -89,7 +96,6 @@ Nanos LinkedComputer::poll_maps() {
   const Nanos now = context_.now;
   const auto seats = std::span(peers_).first(context_.plan.seats());
   const Peer& own = peers_[context_.seat];
-  if (std::exchange(was_trusted_, trusted()) != trusted()) puller_.review();
   // The first answer may be an old disk's.
   const bool listens = first_map_at_ == kNever ||
                        (now < first_map_at_ + timing_.answer && std::popcount(heard()) < std::ssize(seats));
@@ -103,15 +109,16 @@ Nanos LinkedComputer::poll_maps() {
 }
 
 Nanos LinkedComputer::relieve_buses() {
-  SeatSet served = 0;
+  Relief relief;
   Nanos next = kNever;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
-    const Nanos lapses_at = peers_[seat].mapped_at + timing_.lease;
-    if (!peers_[seat].served || context_.now >= lapses_at) continue;
-    served |= seat_bit(seat);
+    const Nanos lapses_at = peers_[seat].served_until;
+    if (context_.now >= lapses_at) continue;
+    relief.holders = peers_[seat].hears & (relief.lackers == 0 ? kAllSeats : relief.holders);
+    relief.lackers |= seat_bit(seat);
     next = std::min(next, lapses_at);
   }
-  alarmed_ |= refiller_.leave_to_link({served, served == 0 ? SeatSet{0} : heard()});
+  alarmed_ |= refiller_.leave_to_link(relief);
   return next;
 }
 
@@ -129,14 +136,26 @@ Nanos LinkedComputer::flush_chunks() {
 }
 
 void LinkedComputer::poll_link() {
-  const Nanos next = std::min({poll_maps(), supplier_.poll(), relieve_buses(), flush_chunks()});
+  const Nanos next =
+      std::min({poll_maps(), courier_.poll(), supplier_.poll(), relieve_buses(), flush_chunks()});
   link_timer_ = std::max(next, context_.now + Nanos{1});
+  alarmed_ |= courier_.has_news();
 }
 
+Sleep LinkedComputer::act(Nanos now, bool callbacks) {
+  context_.now = now;
+  courier_.deliver();
+  return Computer::act(now, callbacks);
+}
+
+// The link's own work waits for its timer, so that it holds up no reply on the bus.
 Nanos LinkedComputer::poll_more() {
-  const bool alarmed = alarmed_;  // it is awake already
-  poll_link();
-  alarmed_ = alarmed;
+  const bool is_changed = was_trusted_ != trusted() || was_member_ != is_member();
+  was_trusted_ = trusted();
+  was_member_ = is_member();
+  if (is_changed) puller_.review();
+  const bool has_asked = fetcher_.fetching() && courier_.divert(heard());
+  if (has_asked || puller_.must_be_polled()) link_timer_ = std::min(link_timer_, context_.now + Nanos{1});
   return Computer::poll_more();
 }
 

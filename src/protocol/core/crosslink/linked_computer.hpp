@@ -7,6 +7,7 @@
 #pragma once
 
 #include "protocol/core/computer.hpp"
+#include "protocol/core/crosslink/courier.hpp"
 #include "protocol/core/crosslink/puller.hpp"
 #include "protocol/core/crosslink/supplier.hpp"
 
@@ -15,12 +16,16 @@ namespace kestrel::protocol::core {
 class LinkedComputer : public Computer, public LinkEnd {
  public:
   LinkedComputer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
-      : Computer(plan, self, ports, arena), port_(plan, arena), atlas_(plan, arena) {}
+      : Computer(plan, self, ports, arena),
+        port_(plan, arena),
+        atlas_(plan, arena),
+        courier_(context_, timing_, port_, transmitter_, fetcher_, arena) {}
 
   void connect(CrossLink& link, std::int64_t bits_a_second) final;
   void on_datagram(Nanos now, ByteSpan datagram) final;
   void on_link_timer(Nanos now) final;
   void on_synced(Nanos now, bool ok) final;
+  Sleep act(Nanos now, bool callbacks) override;
 
  protected:
   ~LinkedComputer() = default;
@@ -29,8 +34,9 @@ class LinkedComputer : public Computer, public LinkEnd {
   // Its last map, or this computer's own.
   struct Peer {
     Nanos mapped_at = kLongAgo;
+    Nanos served_until = kLongAgo;
+    SeatSet hears = 0;
     bool eager = false;
-    bool served = false;
   };
 
   Nanos poll_more() final;
@@ -52,12 +58,14 @@ class LinkedComputer : public Computer, public LinkEnd {
   Atlas atlas_;
   Puller puller_{context_, timing_, atlas_};
   Supplier supplier_{context_, timing_, port_};
+  Courier courier_;
   std::array<Peer, kMaxComputers> peers_{};  // by seat
   Nanos first_map_at_ = kNever;
   Nanos flushed_at_ = kLongAgo;
   Position unflushed_end_ = 0;  // of the chunks since then
   bool owes_map_ = true;
   bool was_trusted_ = false;
+  bool was_member_ = false;
 };
 
 }  // namespace kestrel::protocol::core

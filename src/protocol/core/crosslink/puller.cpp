@@ -16,8 +16,7 @@ void Puller::on_chunk(Seat seat, bool last, Range gained, std::size_t bytes) {
     has_gained_ = true;
     const auto count = static_cast<std::int64_t>(bytes);
     unsynced_ += link_time(count, timing_.rate);
-    const Nanos on_the_bus = 8 * count * context_.timing.bit / std::max<int>(context_.plan.framing.ratio, 1);
-    ahead_until_ = std::min(std::max(ahead_until_, context_.now - timing_.lease) + on_the_bus,
+    ahead_until_ = std::min(std::max(ahead_until_, context_.now - timing_.lease) + count * timing_.bus_byte,
                             context_.now + timing_.lease);
     review();
   }
@@ -39,6 +38,11 @@ void Puller::on_synced() {
   if (has_lost || !store.owes_sync()) fresh_ = {};
   unsynced_ = {};
   if (has_lost || lacks_) review();
+}
+
+Nanos Puller::lead() const {
+  if (!has_looked_) return {};
+  return lacks_ ? std::max(ahead_until_ - context_.now, Nanos{0}) : timing_.lease;
 }
 
 // The others' batches may come first.
@@ -65,7 +69,9 @@ std::optional<Puller::Want> Puller::poll(const Standing& standing) {
   if (server_ != kNoSeat || !std::exchange(reviews_, false)) return std::nullopt;
   const auto gap = next_gap(standing, standing.heard & ~passed_over_);
   const bool lacked = std::exchange(lacks_, gap || (passed_over_ != 0 && next_gap(standing, standing.heard)));
-  if (lacks_ && !lacked) ahead_until_ = context_.now + timing_.lease;
+  if (lacks_ != lacked)
+    ahead_until_ = std::max(ahead_until_, context_.now + (lacks_ ? timing_.credit : timing_.lease));
+  has_looked_ = true;
   // What waits for a sync takes memory.
   const Nanos most_unsynced = 2 * (context_.timing.disk_sync + timing_.batch * timing_.chunk);
   if (!gap || standing.failing || unsynced_ > most_unsynced) return std::nullopt;

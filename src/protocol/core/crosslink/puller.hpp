@@ -35,10 +35,11 @@ class Puller {
 
   // When its open want is taken for lost.
   [[nodiscard]] Nanos due() const;
+  [[nodiscard]] bool must_be_polled() const { return reviews_ && server_ == kNoSeat; }
   // Something that a computer on the link holds.
   [[nodiscard]] bool lacks() const { return lacks_; }
-  // The whole of the bus could not do better.
-  [[nodiscard]] bool keeps_pace() const { return !lacks_ || context_.now < ahead_until_; }
+  // How far the link is ahead of what the whole bus could have brought. Only its first batch is on credit.
+  [[nodiscard]] Nanos lead() const;
   // Has come in chunks, whose closings the disk shows only once they are synced.
   [[nodiscard]] Range fresh() const { return fresh_; }
 
@@ -59,6 +60,7 @@ class Puller {
   Seat server_ = kNoSeat;    // of its open want
   bool has_gained_ = false;  // since then
   bool reviews_ = false;
+  bool has_looked_ = false;
   bool lacks_ = false;
 };
 

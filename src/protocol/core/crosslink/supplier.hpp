@@ -22,19 +22,16 @@ class Supplier {
   Nanos poll() {
     // A timer that was late is made up for, but not a pause.
     next_at_ = std::max(next_at_, context_.now - (is_empty(left_) ? Nanos{0} : context_.timing.reaction));
-    for (int burst = 0; !is_empty(left_) || begin_batch(); ++burst) {
-      if (context_.now < next_at_ || burst == kLongestBurst) return next_at_;
-      send_chunk();
-    }
-    return kNever;
+    // One at a time, so that the host can see to the bus in between.
+    if (has_batch() && context_.now >= next_at_) send_chunk();
+    return has_batch() ? next_at_ : kNever;
   }
 
  private:
-  static constexpr int kLongestBurst = 64;
-
   static bool is_empty(Range range) { return range.first >= range.end; }
 
-  bool begin_batch() {
+  bool has_batch() {
+    if (!is_empty(left_)) return true;
     for (int tried = 0; tried < context_.plan.seats() && is_empty(left_); ++tried) {
       turn_ = static_cast<Seat>((turn_ + 1) % context_.plan.seats());
       left_ = std::exchange(wants_[turn_], {});
