@@ -6,7 +6,9 @@
 #include <cmath>
 
 #include "analysis/admission.hpp"
+#include "campaign/program_trial.hpp"
 #include "os/held_folder.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::campaign {
 
@@ -70,9 +72,17 @@ class HeadStart {
   std::map<std::string, std::vector<ReportOptions::Rank>> begun_;  // by check
 };
 
+void refuse_if_changed(const std::string& program) {
+  if (program.empty()) return;
+  throw vehicle::InputError(fmt::format(
+      "{} changed during the campaign, whose runs must all try the same programs; run it again. If your "
+      "programs write that file, delete it first",
+      program));
+}
+
 }  // namespace
 
-Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::path& folder,
+Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& folder,
                 const ReportOptions& options) {
   const std::optional<Standing> standing = suite.common_standing();
   if (const auto overload = analysis::overload_text(standing.value_or(Standing{}).one_bus_demand))
@@ -87,7 +97,9 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
     std::filesystem::remove(folder / "report.html");
   }
   const os::HeldFolder held(folder);
-  std::ignore = suite.start_programs(folder);  // the runs will report any that starts, and fails
+  if (shard.count == 1) remove_abandoned_runs(folder);
+  suite.start_programs_first(folder);
+  refuse_if_changed(suite.changed_program());
   const auto began = std::chrono::steady_clock::now();
   const auto period = isatty(STDERR_FILENO) != 0 ? 2s : 15s;
   auto shown = began;
@@ -99,6 +111,7 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
     head_start.emplace(suite, options, folder);
   const auto on_batch = [&](std::uint64_t batch, const Json& result) {
     held.require_in_place();
+    refuse_if_changed(result.at("changed_program"));
     ledger.record(batch, result);
     if (head_start) head_start->follow(ledger.results());
     sum += result;

@@ -6,12 +6,15 @@
 
 #include <algorithm>
 
+#include "campaign/working_copy.hpp"
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::campaign {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kRunPrefix = "running-";
 
 bool has_programs(const vehicle::Vehicle& vehicle) {
   return vehicle.plant || vehicle.programmed_nodes() != 0;
@@ -30,7 +33,7 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   return earlier;
 }
 
-Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const fs::path& scratch,
+Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const Scratch& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
                    std::span<record::Observer* const> observers) {
   // The replay shows what the programs print.
@@ -40,11 +43,17 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   ::getrlimit(RLIMIT_DATA, &memory);
   memory.rlim_cur = memory.rlim_max;
   ::setrlimit(RLIMIT_DATA, &memory);
-  std::string folder = scratch / "running-XXXXXX";
-  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.c_str());
+  std::string folder = absolute(scratch.folder) / fmt::format("{}XXXXXX", kRunPrefix);
+  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.folder.c_str());
   const fs::path result = fs::path(folder) / "trial.json";
   sim::RunOptions options;
-  options.folder = folder;
+  options.folder = fs::path(folder) / "run";
+  std::optional<WorkingCopy> copy;
+  const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
+  if (has_programs(job.vehicle) && !scratch.in_real_directory) {
+    fs::current_path(copy.emplace(fs::path(folder) / "working").path());
+    ::setenv("PWD", copy->path().c_str(), 1);
+  }
   if (earlier) {
     options.nodes = sim::Nodes::in_process;
     sim::run(*earlier, options);  // the resumed run's verdict covers it
@@ -67,15 +76,22 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     };
     if (disturbed_at != kNever && std::ranges::none_of(verdict.program_failures, came_first))
       verdict.end.counters[kDisturbed] = 1;
-    for (record::Observer* observer : observers) record::Reader(folder).replay(*observer);
+    for (record::Observer* observer : observers) record::Reader(options.folder).replay(*observer);
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };
   const int status = sim::run(job, options);
   const std::string text = fs::exists(result) ? vehicle::read_text(result) : "";
+  if (copy && !outputs.empty()) copy->keep_changes(outputs);
   fs::remove_all(folder);
   if (text.empty())
     throw std::runtime_error(fmt::format("the run ended with status {}, and no verdict", status));
   return Json::parse(text);
+}
+
+void remove_abandoned_runs(const fs::path& scratch) {
+  for (const fs::path& path : fs::directory_iterator(scratch)) {
+    if (std::error_code left; path.filename().string().starts_with(kRunPrefix)) remove_all(path, left);
+  }
 }
 
 }  // namespace kestrel::campaign

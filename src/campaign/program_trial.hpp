@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "campaign/isolation.hpp"
+#include "campaign/scratch.hpp"
 #include "sim/simulation.hpp"
 #include "verify/verdict.hpp"
 
@@ -22,8 +23,11 @@ inline constexpr const char* kDisturbed = "disturbed";
 // removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observers
 // have seen the record by then.
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier,
-                   const std::filesystem::path& scratch,
+                   const Scratch& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
                    std::span<record::Observer* const> observers = {});
+
+// Those of a campaign that was killed. No other may be using that folder.
+void remove_abandoned_runs(const std::filesystem::path& scratch);
 
 }  // namespace kestrel::campaign

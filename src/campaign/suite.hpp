@@ -10,6 +10,7 @@
 #include "campaign/placements.hpp"
 #include "campaign/provocations.hpp"
 #include "campaign/trial.hpp"
+#include "provenance/watch.hpp"
 #include "vehicle/programs.hpp"
 
 namespace kestrel::campaign {
@@ -71,6 +72,11 @@ class Suite {
   [[nodiscard]] std::map<std::string, std::string> start_programs(const std::filesystem::path& scratch) const;
   // See campaign::rehearsal_flight.
   [[nodiscard]] pool::Trace rehearsal_flight(const std::filesystem::path& scratch) const;
+  // The campaign's own first start of them, which alone is in the real working directory. An argument that
+  // changes meanwhile is taken for one of their outputs.
+  void start_programs_first(const std::filesystem::path& scratch);
+  // The first of their files that is no longer the one in the Spec. Empty if there is none.
+  [[nodiscard]] std::string changed_program() const;
   // A job's vehicle, with its programs named as in the user's file.
   [[nodiscard]] vehicle::Vehicle with_programs_as_written(vehicle::Vehicle vehicle) const;
   [[nodiscard]] const Spec& spec() const { return spec_; }
@@ -84,7 +90,7 @@ class Suite {
                                 const std::filesystem::path& scratch) const;
   // Flies one run that has programs.
   [[nodiscard]] Specimen specimen_of(std::uint64_t run, const std::filesystem::path& scratch) const;
-  [[nodiscard]] Tally trial(const sim::Job& job, const std::filesystem::path& scratch) const;
+  [[nodiscard]] Tally trial(const sim::Job& job, const Scratch& scratch) const;
   // The run that the job resumes, if any.
   [[nodiscard]] std::optional<sim::Job> earlier_part(const sim::Job& job) const;
   // Whether the trial's run kept to the scope.
@@ -96,7 +102,9 @@ class Suite {
     std::optional<Tally> trial{};  // if drawing it took one
   };
 
-  [[nodiscard]] Drawn draw(std::uint64_t run, const std::filesystem::path& scratch) const;
+  [[nodiscard]] Drawn draw(std::uint64_t run, const Scratch& scratch) const;
+  // With its trial, during which no program's file was written.
+  [[nodiscard]] Drawn fly(std::uint64_t run, Scratch scratch) const;
   [[nodiscard]] std::uint64_t batch_size() const;
   [[nodiscard]] const deploy::Deployment* deployment_for(const sim::Job& job) const;
   [[nodiscard]] vehicle::Proof limits_of(const vehicle::Vehicle& vehicle) const;
@@ -116,6 +124,7 @@ class Suite {
 
   Spec spec_;
   bool on_pool_;
+  provenance::Watch files_;  // of the programs, unless a pool has sent them
   std::optional<vehicle::Vehicle> vehicle_;
   std::optional<vehicle::Scenario> base_;
   std::optional<Placements> placements_;

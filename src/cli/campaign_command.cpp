@@ -84,7 +84,7 @@ class CampaignCommand : public Command {
       throw InputError("for shards, give --junit and --min-judged to `kestrel merge`");
     require_harmless("--junit", options_.junit, inputs_);
     require_harmless("--junit-programs", options_.programs_junit, inputs_);
-    const campaign::Suite suite(spec_);
+    campaign::Suite suite(spec_);
     // Now, since it may be in the folder that this campaign is about to use.
     if (!baseline_.empty()) options_.baseline.emplace(baseline_, spec_);
     options_.workforce.pool = pool_.connect(shard);

@@ -72,6 +72,7 @@ int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehi
   if (!lock.try_lock_byte(::getpid()))
     throw vehicle::InputError(placement.node + " is being started already");
   placement.put_in_environment();
+  link::offer_files_in(folder.lock_file().parent_path());
   os::Child program(
       placement.node, [&] { return link::become_program(placement.node, words); }, os::Child::Group::own);
   bool hung = false;

@@ -83,6 +83,10 @@ bool can_run(const std::string& program) {
   return is_file(file) && access(file.c_str(), X_OK) == 0;
 }
 
+bool is_code(const fs::path& file) {
+  return access(file.c_str(), X_OK) == 0 || file.extension() == ".py" || file.extension() == ".fmu";
+}
+
 record::Input input(std::string role, const fs::path& file) {
   return {std::move(role), file, is_file(file) ? sha256_of(file) : ""};
 }

@@ -13,6 +13,8 @@ std::string version();
 std::string on_path(const std::string& name);
 // Whether execvp would find it, and may run it.
 bool can_run(const std::string& program);
+// Whether it is a program, a script or an FMU, and so nothing that a program would write.
+bool is_code(const std::filesystem::path& file);
 // The hash is empty for what cannot be read again, such as a pipe.
 record::Input input(std::string role, const std::filesystem::path& file);
 // Every file that a `program` names, and the Python modules beside it that it imports.

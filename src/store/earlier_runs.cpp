@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "link/disk_lock.hpp"
+#include "link/launcher.hpp"
 #include "record/outline.hpp"
 #include "store/disk_marks.hpp"
 #include "store/move_note.hpp"
@@ -21,9 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
-constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr",     record::kVolumeFolder,
-                               kJournalFile,   "disks",       kSpareDisks,     "logs",
-                               "id",           "token",       link::kLivesFile};
+constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr",      record::kVolumeFolder,
+                               kJournalFile,   "disks",       kSpareDisks,      "logs",
+                               "id",           "token",       link::kLivesFile, link::kProgramFiles};
 
 std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::path& folder) {
   std::map<std::uint64_t, fs::path, std::greater<>> shelves;

@@ -1,0 +1,30 @@
+# A run's own files
+
+## The problems
+
+All runs of a campaign shared one working directory. A program that counted its boots in a file passed each of eight seeds alone, and failed six of them together.
+
+A campaign also hashed its programs once, and started them by their paths. A program that was mended after the first start passed under the faulty one's SHA-256.
+
+## The working directory
+
+| option | verdict |
+| --- | --- |
+| A variable that names a folder for each run | Taken, as `KESTREL_FILES`, since it serves fleets and resumes too. Alone it leaves every program that uses a relative path wrong. |
+| An empty directory | Programs that read a file by a relative path would break. |
+| An overlay in a user namespace | It is exact, and would cover absolute paths. Containers and some distributions forbid it. Not built. |
+| A link to each entry | A file that exists is still shared, and one `kestrel run` leaves such a file. |
+| **Copies of what is small and near, and links to the rest** | Taken. Code is linked, so that it finds its libraries and modules. The folders above are links too, for `..`. |
+
+Programs may write their results in the working directory, so what a run has written is kept by its seed.
+
+The campaign's first start of the programs is still in the real directory. What they make only once, such as a table, is then there for every run. The price is that each run sees that one earlier start.
+
+## Programs that change
+
+Copying the programs would move them away from their libraries and modules. So each run looks at their inodes and times before and after. If those differ, the run is flown again,
+which covers a file that is changed and changed back. If the hash differs, the campaign stops.
+
+An argument can name a file that the program writes. One that is written during the first start is taken for that, and is not watched.
+
+`run` and `fleet` do not stop, since a restart with a mended script is useful. Each vehicle hashes its programs as it starts, and a restart adds any that have changed to `inputs`.

@@ -1,0 +1,106 @@
+"""A verdict is on the programs that it names, and no run sees the files of another."""
+
+import hashlib
+import shutil
+
+import pytest
+from runs import summary_of
+from sketches import crash, write_scenario
+
+CAMPAIGN = "campaign vehicle.toml --no-random-faults --no-shrink --duration 0.1 --seeds 4 --jobs 1".split()
+COUNT_BOOTS = """
+    def on_start(self):
+        with open(PATH, "a") as boots:
+            boots.write("x")
+"""
+
+
+@pytest.fixture
+def here(kestrel, environment, tmp_path):
+    return lambda *words, status=0, cwd=tmp_path: kestrel(*words, cwd=cwd, env=environment, status=status)
+
+
+@pytest.mark.parametrize("path", ["boots", "state/boots"])
+def test_each_run_has_its_own_working_directory(here, heater, tmp_path, path):
+    heater(COUNT_BOOTS, f"PATH = {path!r}")
+    (tmp_path / "state").mkdir()
+    scenario = write_scenario(tmp_path, 0.1, crash("heater", 30, restart_after_ms=10))
+    here(*CAMPAIGN[:2], scenario, *CAMPAIGN[2:], "--out", "out")
+    assert (tmp_path / path).read_text() == "x"  # from the campaign's own first start
+    assert [(tmp_path / f"out/files/seed-{seed}" / path).read_text() for seed in range(1, 5)] == ["xxx"] * 4
+    assert not list((tmp_path / "out").glob("running-*"))
+
+
+def test_a_run_reads_whatever_the_real_directory_leads_to(here, heater, tmp_path):
+    files = {"desk/small": 9, "desk/large": 2 << 20, "desk/a/b/deep": 3, "above": 5}
+    files |= {f"desk/crowded/{number}": 1 for number in range(300)}
+    for name, size in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(bytes(size))
+    (tmp_path / "desk/link").symlink_to("../above")
+    sizes = {
+        "small": 9,
+        "large": 2 << 20,
+        "a/b/deep": 3,
+        "crowded/299": 1,
+        "link": 5,
+        "crowded/../../above": 5,
+    }
+    heater("pass", f"assert all(len(open(name).read()) == size for name, size in {sizes}.items())")
+    here("campaign", "../vehicle.toml", *CAMPAIGN[2:], "--out", "out", cwd=tmp_path / "desk")
+    assert not (tmp_path / "desk/out/files").exists()
+
+
+def test_a_runs_files_last_through_restarts_and_resumes_and_no_longer(here, heater, tmp_path):
+    heater(COUNT_BOOTS, "PATH = os.environ['KESTREL_FILES'] + '/boots'")
+    run = "run", "vehicle.toml", write_scenario(tmp_path, 0.1, crash("heater", 30, restart_after_ms=10))
+    for more, boots in ([], "xx"), (["--resume"], "xxxx"), ([], "xx"):
+        here(*run, "--out", "run", *more)
+        assert (tmp_path / "run/files/boots").read_text() == boots
+    assert (tmp_path / "run/earlier/001/files/boots").read_text() == "xxxx"
+
+
+def editing(tmp_path, at_start, edit):
+    """A program's first lines, which run `edit` in that one of its starts."""
+    starts = tmp_path / "starts"
+    return f"open('{starts}', 'a').write('x')\nif os.path.getsize('{starts}') == {at_start}:\n    {edit}"
+
+
+@pytest.mark.parametrize("name, at_start", [("heater.py", 1), ("heater.py", 5), ("own.py", 3), ("gains", 3)])
+def test_a_campaign_stops_when_a_program_changes(here, heater, tmp_path, name, at_start):
+    vehicle = heater(
+        "pass", "import own\n" + editing(tmp_path, at_start, f"open('{tmp_path / name}', 'a').write('#')")
+    )
+    vehicle.write_text(vehicle.read_text().replace('heater.py"', 'heater.py", "gains"'))
+    for file in "own.py", "gains":
+        (tmp_path / file).touch()
+    assert f"{name} changed during the campaign" in here(*CAMPAIGN, "--out", "out", status=2).stderr
+    assert not (tmp_path / "out/summary.json").exists()
+
+
+def test_a_run_is_flown_again_if_its_program_was_changed_and_changed_back(here, heater, tmp_path):
+    heater(
+        "pass",
+        editing(tmp_path, 3, "text = open(__file__).read(); open(__file__, 'w').write(text); 1 / 0"),
+    )
+    here(*CAMPAIGN, "--out", "out")
+    assert len((tmp_path / "starts").read_text()) == 6
+
+
+def test_a_program_may_write_to_its_argument(here, heater, tmp_path):
+    vehicle = heater(COUNT_BOOTS, "PATH = sys.argv[1]")
+    vehicle.write_text(vehicle.read_text().replace('heater.py"', f'heater.py", "{tmp_path}/notes"'))
+    (tmp_path / "notes").touch()
+    assert "taken for their output" in here(*CAMPAIGN, "--out", "out").stderr
+
+
+@pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 2, "--at-once", 1]])
+def test_a_summary_names_each_program_that_was_started(here, heater, tmp_path, command):
+    heater("pass", editing(tmp_path, 1, "open(__file__, 'a').write('#')"))
+    shutil.copy(tmp_path / "heater.py", tmp_path / "before")
+    faults = [crash("heater", 30, restart_after_ms=10)] if command == ["run"] else []
+    here(*command, "vehicle.toml", write_scenario(tmp_path, 0.1, *faults), "--out", "out")
+    named = [one["sha256"] for one in summary_of(tmp_path / "out")["inputs"] if "heater" in one["file"]]
+    assert named == [
+        hashlib.sha256((tmp_path / name).read_bytes()).hexdigest() for name in ("before", "heater.py")
+    ]
