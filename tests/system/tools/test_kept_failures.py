@@ -96,8 +96,8 @@ def test_a_campaign_runs_again_what_was_killed_from_outside(
         f"""
         def on_start(self): self.node.set_timer(50 * kestrel.MS)
         def on_timer(self):
-            with open("tries", "a") as tries: tries.write("x")
-            if os.path.getsize("tries") <= {kills}: os.kill(os.getpid(), 9)
+            with open("{tmp_path}/tries", "a") as tries: tries.write("x")
+            if os.path.getsize("{tmp_path}/tries") <= {kills}: os.kill(os.getpid(), 9)
             raise ValueError("too hot")
         """
     )
@@ -182,7 +182,7 @@ def test_a_campaign_keeps_a_crash_that_came_before_another_nodes_kill(kestrel, h
         """
         def on_start(self): self.node.set_timer((90 if "victim" in sys.argv else 30) * kestrel.MS)
         def on_timer(self):
-            if os.path.exists(mark := f"tried-{len(sys.argv)}"): return
+            if os.path.exists(mark := f"{sys.path[0]}/tried-{len(sys.argv)}"): return
             open(mark, "w").close()
             os.kill(os.getpid(), 9) if "victim" in sys.argv else 1 / 0
         """
