@@ -10,6 +10,4 @@ Model testers made these observations on the last builds of 0.7.0. None was repe
 | A babbling gateway lost commands in 13 of 120 runs, and readings in 5. | Most had stock adapters. Not all were traced. |
 | A replay returned nothing for 1.6 s while disks were replaced. | Seen once. |
 | A stream with a period of 0.3 ms and a deadline of 1 ms fills the bus, with clocks of 1% and `reaction_us = 50`. | `run` says that nothing is proved, but not that the vehicle is too much for its bus. 0.6.0 does the same. |
-| A flatsat's saved clock may allow no drift for the time that it was off. | By reading only. |
-| `diff` may match its digests by index, and not by name. | By reading. One trial did not show it. |
 | A flatsat that began under 0.6.0 waits with all three computers present, if one is behind the retention limit and another's disk is replaced. | That is the price of not trusting disks that share no entry. |

@@ -8,7 +8,6 @@
 #include "analysis/admission.hpp"
 #include "campaign/program_trial.hpp"
 #include "os/held_folder.hpp"
-#include "vehicle/input_error.hpp"
 
 namespace kestrel::campaign {
 
@@ -71,14 +70,6 @@ class HeadStart {
   std::uint64_t next_ = 0;                                         // batch
   std::map<std::string, std::vector<ReportOptions::Rank>> begun_;  // by check
 };
-
-void refuse_if_changed(const std::string& program) {
-  if (program.empty()) return;
-  throw vehicle::InputError(fmt::format(
-      "{} changed during the campaign, whose runs must all try the same programs; run it again. If your "
-      "programs write that file, delete it first",
-      program));
-}
 
 }  // namespace
 

@@ -22,8 +22,7 @@ inline constexpr const char* kDisturbed = "disturbed";
 // For a child process: runs the job, after any earlier one, in a folder under `scratch`, which it then
 // removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observers
 // have seen the record by then.
-Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier,
-                   const Scratch& scratch,
+Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const Scratch& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
                    std::span<record::Observer* const> observers = {});
 

@@ -245,6 +245,8 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"messages", tally.messages},
                {"share_judged", static_cast<double>(tally.judged_messages) /
                                     static_cast<double>(std::max(tally.messages, 1UL))},
+               {"share_flown",
+                static_cast<double>(tally.flown_ppm) / 1e6 / static_cast<double>(std::max(tally.runs, 1UL))},
                {"max_removal_within_bound_us", tally.max_removal_within_bound_us},
                {"chains_within_bound_us", tally.chains_within_bound_us},
                {"worst_within_bound_us", tally.worst_within_bound_us},

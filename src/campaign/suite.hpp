@@ -50,6 +50,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relen
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
                                    variations, no_random_faults, stock, fd, provoke, cross_link)
 
+// Throws InputError unless that name, from Suite::changed_program() or a Tally, is empty.
+void refuse_if_changed(const std::string& program);
+
 class Suite {
  public:
   // Throws InputError for an unknown protocol, a given vehicle that it cannot carry, or faults that

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <charconv>
+#include <climits>
 #include <cmath>
 #include <cstdio>
 #include <fstream>
@@ -28,14 +29,16 @@ namespace {
 template <class Value, class Number>
 constexpr bool kHolds = std::is_same_v<Value, Number> || std::is_same_v<Value, std::optional<Number>>;
 
-// CLI11 alone would wrap "-1" round, and take "nan" for a number.
-std::string refuse_bad_count(const std::string& text) {
+// CLI11 alone would read "010" as 8, wrap "-1" round, take "nan" for a number, and pass over an empty one.
+std::string read_whole(const std::string& text, std::int64_t least, std::int64_t most) {
   std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  const bool good = error == std::errc{} && *end == '\0' && value >= 0;
-  return good ? "" : fmt::format("'{}' is not a whole number from 0 to {}", text, INT64_MAX);
+  const char* digits = text.data() + (text.starts_with('+') ? 1 : 0);
+  const auto [end, error] = std::from_chars(digits, text.data() + text.size(), value);
+  if (error == std::errc{} && *end == '\0' && value >= least && value <= most) return std::to_string(value);
+  throw CLI::ValidationError(fmt::format("'{}' is not a whole number from {} to {}", text, least, most));
 }
 std::string refuse_not_finite(const std::string& text) {
+  if (text.empty()) return "it needs a number";
   return std::isfinite(std::strtod(text.c_str(), nullptr)) ? "" : fmt::format("'{}' is not finite", text);
 }
 
@@ -45,7 +48,10 @@ void declare(CLI::App& app, const Argument& argument, Value& target) {
     app.add_flag(argument.name, target, argument.help);
   } else {
     CLI::Option* option = app.add_option(argument.name, target, argument.help)->required(argument.required);
-    if constexpr (kHolds<Value, std::uint64_t>) option->check(refuse_bad_count);
+    if constexpr (kHolds<Value, std::uint64_t>)
+      option->transform([](const std::string& text) { return read_whole(text, 0, INT64_MAX); });
+    if constexpr (kHolds<Value, int>)
+      option->transform([](const std::string& text) { return read_whole(text, INT_MIN, INT_MAX); });
     if constexpr (std::is_same_v<Value, std::vector<std::string>>) {
       if (argument.name.starts_with('-')) option->delimiter(',')->allow_extra_args(false);
     }

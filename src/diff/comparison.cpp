@@ -110,6 +110,12 @@ class Comparer {
     }
     found_.unseen = unseen_.gaps();
     if (found_.unseen.empty()) return;
+    if (!pairing_.numbers_agree()) {
+      if (!found_.same()) return;
+      throw vehicle::InputError(
+          "what --keep has left is the same, but the rest cannot be compared, since the vehicles list their "
+          "nodes, streams or segments differently; `kestrel replay` brings it back");
+    }
     Both<record::HistoryDigest> digests{record::HistoryDigest(vehicle(0)), record::HistoryDigest(vehicle(1))};
     for (const int side : {0, 1})
       runs_[side].replay(digests[side], {.attempts = false, .from = runs_[side].checkpoint_before(kNever)});

@@ -1,5 +1,6 @@
 #include "diff/pairing.hpp"
 
+#include <algorithm>
 #include <map>
 #include <tuple>
 
@@ -20,12 +21,20 @@ std::vector<Pair> pair_by_name(const auto& ones, const auto& others) {
   return pairs;
 }
 
+bool begin_alike(const auto& ones, const auto& others) {
+  const auto [one, other] =
+      std::ranges::mismatch(ones, others, [](const auto& a, const auto& b) { return a.name == b.name; });
+  return one == ones.end() || other == others.end();
+}
+
 }  // namespace
 
 Pairing::Pairing(const vehicle::Vehicle& one, const vehicle::Vehicle& other)
     : nodes_(pair_by_name(one.nodes, other.nodes)),
       streams_(pair_by_name(one.streams, other.streams)),
       classes_(pair_by_name(one.classes, other.classes)),
+      numbers_agree_(begin_alike(one.nodes, other.nodes) && begin_alike(one.streams, other.streams) &&
+                     begin_alike(one.segments, other.segments)),
       others_format_(other) {
   for_each_node(one.all_nodes(), [&](NodeId node) {
     if (nodes_[node].other != node) moved_ |= only(node);

@@ -24,6 +24,8 @@ class Pairing {
   [[nodiscard]] const std::vector<Pair>& nodes() const { return nodes_; }
   [[nodiscard]] const std::vector<Pair>& streams() const { return streams_; }
 
+  // No number of a node, stream or segment stands for one name in one vehicle and another in the other.
+  [[nodiscard]] bool numbers_agree() const { return numbers_agree_; }
   [[nodiscard]] bool same_nodes(NodeSet one, NodeSet other) const;
   [[nodiscard]] bool same_stream(StreamId one, StreamId other) const {
     return streams_.at(one).other == other;
@@ -40,6 +42,7 @@ class Pairing {
   std::vector<Pair> nodes_;
   std::vector<Pair> streams_;
   std::vector<Pair> classes_;
+  bool numbers_agree_;
   NodeSet moved_ = 0;  // the first vehicle's nodes that have another number in the other, or none
   record::LineFormat others_format_;
 };

@@ -191,8 +191,8 @@ std::string to_text(const Comparison& comparison, const Both<record::Reader>& ru
   text += own_nodes(0, runs) + own_nodes(1, runs);
   if (!comparison.in_faults && !comparison.at_a_node) {
     return text +
-           "What is left is the same, but the digests differ. So the runs differ in what was dropped, or " +
-           "number their nodes or streams differently. `kestrel replay` can bring the lines back.\n";
+           "What is left is the same, but the digests differ. So the runs differ in what was dropped. " +
+           "`kestrel replay` can bring the lines back.\n";
   }
   std::vector<Difference> firsts;
   if (comparison.in_faults) firsts.push_back(*comparison.in_faults);

@@ -20,6 +20,8 @@ class LifeRecord {
   [[nodiscard]] std::optional<Nanos> battery_offset() const;
   // The same across a boot, by a wall clock that may be wrong. It is no earlier than that life's time.
   [[nodiscard]] std::optional<Nanos> guessed_offset() const;
+  // The last vehicle time that an earlier life knew. The clock has drifted since.
+  [[nodiscard]] Nanos last_known_time() const { return state_->vehicle_time; }
 
   // Each line is in the file when these return, so a kill loses nothing that the application was told. While
   // the disk takes none, lines wait in memory. These fill in the node and its life.

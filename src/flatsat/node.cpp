@@ -140,7 +140,8 @@ void fly(const core::Plan& plan, const vehicle::Vehicle& vehicle, const firmware
     core::Arena arena(memory);
     RecordingRunner runner(boot, vehicle, application, arena, record);
     Whole stack(plan, boot.self,
-                {board.controllers(), runner, disk.log.get(), nullptr, boot.entropy, boot.battery_offset},
+                {board.controllers(), runner, disk.log.get(), nullptr, boot.entropy, boot.battery_offset,
+                 boot.battery_set_at},
                 arena);
     record.status = [&] {
       protocol::Status status = stack.status();
@@ -233,6 +234,7 @@ void run(const Placement& placement, node::Application& application) {
   const firmware::Boot boot{.now = socketcan::steady_now(),
                             .entropy = std::uniform_int_distribution<std::uint64_t>()(source),
                             .battery_offset = offset,
+                            .battery_set_at = offset ? record.last_known_time() - *offset : kNever,
                             .store = disk.log.get(),
                             .life = record.life(),
                             .self = self};

@@ -72,6 +72,17 @@ std::string percent(const Json& share) {
   return fmt::format("{:.1f}%", std::floor(1000 * share.get<double>()) / 10);
 }
 
+// Each vehicle that has the figure counts alike, so that one without messages is not overlooked.
+void add_mean(Json& fleet, const shard::Merged& merged, const char* key) {
+  double sum = 0;
+  int count = 0;
+  for (const auto& [item, run] : merged.results) {
+    sum += run.value(key, 0.0);
+    count += run.contains(key) ? 1 : 0;
+  }
+  if (count != 0) fleet[key] = sum / count;
+}
+
 Json summarize(const shard::Merged& merged) {
   Json fleet{{"vehicles", merged.job.items},      {"missing", merged.missing},
              {"program_failures", Json::array()}, {"programs_not_started", Json::array()},
@@ -114,6 +125,7 @@ Json summarize(const shard::Merged& merged) {
   }
   fleet["finished"] = finished;
   fleet["share_judged"] = fleet["judged"].get<double>() / std::max(fleet["submitted"].get<double>(), 1.0);
+  for (const char* key : {"share_flown", "share_judged_since_resume"}) add_mean(fleet, merged, key);
   return fleet;
 }
 

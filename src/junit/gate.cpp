@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -11,10 +12,18 @@ namespace kestrel::junit {
 namespace {
 
 std::optional<std::string> shortfall(const Gate& gate, const nlohmann::json& summary) {
-  const double share = summary.at("share_judged");
-  if (share >= gate.least_judged.value_or(0)) return std::nullopt;
-  return fmt::format("{:.1f}% of the messages were held to their deadline, and --min-judged asks for {:g}%",
-                     std::floor(1000 * share) / 10, 100 * gate.least_judged.value_or(0));
+  constexpr std::array<std::pair<const char*, const char*>, 3> kShares{
+      {{"share_judged", "of the messages were held to their deadline"},
+       {"share_judged_since_resume", "of the messages since the resume were held to their deadline"},
+       {"share_flown", "of the time was flown before the group was gone for good"}}};
+  const double least = gate.least_judged.value_or(0);
+  for (const auto& [key, meaning] : kShares) {
+    if (const double share = summary.value(key, 1.0); share < least) {
+      return fmt::format("{:.1f}% {}, and --min-judged asks for {:g}%", std::floor(1000 * share) / 10,
+                         meaning, 100 * least);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace

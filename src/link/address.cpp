@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <ranges>
 
 #include "vehicle/input_error.hpp"
 
@@ -46,6 +47,7 @@ auto resolve(const std::string& address) {
       port.find_first_not_of("0123456789") != std::string::npos || std::stoi(port) > UINT16_MAX) {
     throw vehicle::InputError(fmt::format("'{}' is not an address of the form HOST:PORT", address));
   }
+  require_unpadded(host);
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
   addrinfo* found = nullptr;
@@ -89,6 +91,14 @@ Fd listen_for_folder(const std::filesystem::path& folder) {
   Fd socket = claim_abstract_name(name_of_folder(folder));
   if (socket) checked(::listen(socket.get(), kBacklog), "listen");
   return socket;
+}
+
+void require_unpadded(const std::string& host) {
+  if (host.find_first_not_of("0123456789.") != std::string::npos) return;
+  for (const auto number : std::views::split(host, '.')) {
+    if (number.size() > 1 && number.front() == '0')
+      throw vehicle::InputError(fmt::format("write the address {} without leading zeros", host));
+  }
 }
 
 Fd listen_tcp(const std::string& address) try {

@@ -17,6 +17,8 @@ Fd claim_abstract_name(const std::string& name);
 // Empty if another run is using the folder.
 Fd listen_for_folder(const std::filesystem::path& folder);
 // "HOST:PORT". Throws vehicle::InputError.
+// Throws vehicle::InputError for one such as 10.0.0.010, whose last number a resolver would read as 8.
+void require_unpadded(const std::string& host);
 Fd listen_tcp(const std::string& address);
 std::string bound_address(const Fd& listener);
 

@@ -7,6 +7,7 @@
 #include <regex>
 #include <sstream>
 
+#include "link/address.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::pool {
@@ -24,6 +25,7 @@ ServerAddress parse_server(const std::string& text, std::string_view source) {
   std::smatch parts;
   if (text.size() > kLongest || !std::regex_match(text, parts, form))
     throw InputError(fmt::format("{}: {:?} is not HOST:PORT", source, text));
+  link::require_unpadded(parts[1]);
   const int port = std::stoi(parts[3]);
   if (port < 1 || port > UINT16_MAX) throw InputError(fmt::format("{}: there is no port {}", source, port));
   return {parts[parts[1].matched ? 1 : 2], port,

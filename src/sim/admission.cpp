@@ -56,6 +56,25 @@ void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& 
           : "the changed vehicle would excuse a breach in its record; resume it with the one it had");
 }
 
+// As after a backup was restored read-only, or by another user. A few such disks are a fault like any other.
+void require_access(const fs::path& folder, const vehicle::Vehicle& vehicle, NodeSet computers) {
+  int usable = std::popcount(vehicle.computers());
+  std::string why;
+  const auto is_barred = [&](const fs::path& path) {
+    if (::access(path.c_str(), R_OK | W_OK) == 0 || (errno != EACCES && errno != EPERM && errno != EROFS))
+      return false;
+    why = fmt::format("{}: {}", path.string(), std::strerror(errno));
+    return true;
+  };
+  for_each_node(computers, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(folder, node);
+    std::error_code missing;
+    const std::vector<fs::path> files(fs::directory_iterator(disk, missing), {});
+    if (!is_barred(disk) && (files.empty() || !std::ranges::all_of(files, is_barred))) return;
+    if (--usable <= vehicle.bound.crashes) throw InputError(why + ", and too few other disks can be written");
+  });
+}
+
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
@@ -68,6 +87,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
 
   const bool by_hand = options.nodes == Nodes::by_hand;
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
+  if (verify::keeps_log(info.protocol))
+    require_access(options.folder, info.vehicle, info.vehicle.computers() & ~admission.remote_disks);
   store::UnmarkedDisks parts;
   std::optional<DiskAudit> audit;
   std::map<NodeId, std::optional<record::Position>> highest;

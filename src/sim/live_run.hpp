@@ -87,6 +87,7 @@ struct RunOptions {
   link::WallClock::time_point began = link::WallClock::now();
 };
 
+inline constexpr int kExitNothingFlown = 2;
 inline constexpr int kExitInterrupted = 130;
 
 // Returns the exit status. Unless the nodes are in this process or started by hand, this process becomes

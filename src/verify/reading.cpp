@@ -167,6 +167,8 @@ void Reading::on_fault(const record::Fault& fault) {
   if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
   if (fault.kind == FaultKind::power_cycle) end_part(fault.at);
+  if (const Tally& tally = context_.verdict.tally; fault.kind == FaultKind::resume && fault.node == kNoNode)
+    context_.verdict.resumed = {fault.at, tally.submitted, tally.judged, tally.views};
   leavers_.on_fault(fault);
   gateways_.on_fault(fault);
   if (fault.node != kNoNode) {

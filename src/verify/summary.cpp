@@ -248,6 +248,9 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
     gaps.push_back(fmt::format("{}, since the history of {} may be missing there", what,
                                stretch.node == kNoNode ? "a node" : vehicle.nodes[stretch.node].name));
   }
+  if (verdict.resumed && verdict.flew_nothing())
+    gaps.push_back(
+        fmt::format("the resume at {:.3f} s, after which no group formed", seconds(verdict.resumed->at)));
   if (verdict.quorum_lost_at) {
     gaps.push_back(fmt::format(
         "deadlines, removals and rejoins from {:.3f} s, when the quorum was lost and never came back",
@@ -312,6 +315,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"violations", verdict.violations()},
                {"share_within_bound", verdict.share_within_bound},
                {"share_judged", verdict.share_judged()},
+               {"share_flown", verdict.share_flown()},
                {"not_judged", not_judged(info.vehicle, verdict)},
                {"submitted", tally.submitted},
                {"judged", tally.judged},
@@ -330,6 +334,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"max_clock_error_us", micros(verdict.max_clock_error)},
                {"max_removal_us", micros(verdict.max_removal)},
                {"max_removal_within_bound_us", micros(verdict.max_removal_within_bound)}};
+  if (verdict.resumed) summary["share_judged_since_resume"] = verdict.share_judged(*verdict.resumed);
   summary["refills"] = {{"replaced", verdict.refills.replaced},
                         {"whole", verdict.refills.whole},
                         {"slowest_us", micros(verdict.refills.slowest)},

@@ -1,6 +1,7 @@
 // The checker's findings about one run.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -110,6 +111,16 @@ struct Crossings {
   KESTREL_SAVED(offered, crossed, slowest);
 };
 
+// Where the last part of a resumed run began, and the Tally's counts until then.
+struct LastResume {
+  Nanos at{};
+  std::uint64_t submitted = 0;
+  std::uint64_t judged = 0;
+  std::uint64_t views = 0;
+
+  KESTREL_SAVED(at, submitted, judged, views);
+};
+
 struct Verdict {
   Findings findings;
   BreachTimes breach_times;
@@ -128,6 +139,7 @@ struct Verdict {
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
+  std::optional<LastResume> resumed;
   std::vector<record::Fault> unrecorded;
   bool dropped_unread = false;  // the disks have dropped entries, and the record does not say what those were
   Refills refills;
@@ -145,9 +157,24 @@ struct Verdict {
     return findings[static_cast<std::size_t>(promise)];
   }
   [[nodiscard]] Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
-  [[nodiscard]] double share_judged() const {
-    return tally.submitted == 0 ? 0
-                                : static_cast<double>(tally.judged) / static_cast<double>(tally.submitted);
+  [[nodiscard]] double share_judged(const LastResume& since = {}) const {
+    if (tally.submitted == since.submitted) return 0;
+    return std::min(1.0, static_cast<double>(tally.judged - since.judged) /
+                             static_cast<double>(tally.submitted - since.submitted));
+  }
+  // Since the last resume, if there was one.
+  [[nodiscard]] bool flew_nothing() const {
+    const LastResume since = resumed.value_or(LastResume{});
+    return tally.submitted == since.submitted && tally.views == since.views;
+  }
+  // Of that part's time: what came before the quorum was lost for good. No message shows that loss, since a
+  // node that is off, or has no time, submits none.
+  [[nodiscard]] double share_flown() const {
+    const LastResume since = resumed.value_or(LastResume{});
+    if (tally.submitted == since.submitted) return 0;
+    if (quorum_lost_at.value_or(kNever) >= end.submits_end) return 1;
+    return *quorum_lost_at <= since.at ? 0
+                                       : Seconds(*quorum_lost_at - since.at) / (end.submits_end - since.at);
   }
   // Breaches of the promises that the protocol makes.
   [[nodiscard]] std::uint64_t violations() const {
@@ -160,8 +187,8 @@ struct Verdict {
   KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, chains,
                        max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
-                       unrecorded, dropped_unread, refills, had_disks, uncompared, fetched_uncompared,
-                       plans_refused, load, finished, end, program_failures);
+                       resumed, unrecorded, dropped_unread, refills, had_disks, uncompared,
+                       fetched_uncompared, plans_refused, load, finished, end, program_failures);
 };
 
 }  // namespace kestrel::verify

@@ -231,3 +231,22 @@ kestrel.run(Watch())"""
     assert "None" not in (out / "before").read_text().splitlines()[-1]
     (held,) = set((out / "clocks").read_text().splitlines()[-20:])
     assert held.endswith("None")
+
+
+def test_a_saved_time_allows_for_drift_while_the_node_was_off(bench):
+    program = """import kestrel, time
+class Watch(kestrel.Application):
+    def on_start(self):
+        self.note("starts")
+    def on_deliver(self, message):
+        self.note("deliveries")
+    def note(self, name):
+        print(self.node.now_ns - time.monotonic_ns(), file=open(name, "a"))
+kestrel.run(Watch())"""
+    with_program = '"fc-b", role = "computer", program = ["python3", "/in/program.py"]'
+    vehicle = VEHICLE.replace('"fc-b", role = "computer"', with_program)
+    script = """start $all; wheel; sleep 3; stop KILL $all; kill $!
+        rm starts; sleep 60; start fc-b; sleep 3; stop KILL fc-b"""
+    out = bench(script, vehicle.replace("jitter_us = 100", "jitter_us = 100, clock_ppm = 1000"), program)
+    before = max(map(int, (out / "deliveries").read_text().split()[-10:]))
+    assert before - int((out / "starts").read_text()) > 60e9 * 2 * 1000e-6

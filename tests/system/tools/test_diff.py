@@ -147,6 +147,17 @@ def test_a_class_that_is_added_at_a_resume_changes_no_digest(kestrel, six, run, 
     assert "digest" in kestrel("diff", tmp_path / "a", tmp_path / "b").stdout
 
 
+def test_digests_are_not_compared_if_a_number_stands_for_two_names(kestrel, six, run, tmp_path):
+    """The stream is silent in what is kept, and only its name tells the runs apart."""
+    rare = 'sender = "imu"\nclass = "bulk"\nbytes = 0\nperiod_ms = 9000\noffset_ms = 100\n'
+    for name in "ab":
+        (vehicle := tmp_path / f"{name}.toml").write_text(
+            f'{six.read_text()}[[stream]]\nname = "{name}"\n{rare}'
+        )
+        run(name, "--keep", 1, "--in-process", "--protocol", "native", vehicle=vehicle, duration=5)
+    assert "cannot be compared" in kestrel("diff", tmp_path / "a", tmp_path / "b", status=2).stderr
+
+
 def test_totals_of_trimmed_records_are_not_called_the_whole_runs(kestrel, run):
     folders = [run(f"{seed}", "--seed", seed, "--keep", 1, "--in-process", duration=5) for seed in (1, 2)]
     assert "In what is left" in kestrel("diff", *folders, status=1).stdout
