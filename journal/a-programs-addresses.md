@@ -22,6 +22,7 @@ So addresses must be the same in each run, and differ between nodes.
 | Python's cache of methods keeps a looked-up name until an older name displaces it. `"on_step"` has the size of an instance. | Instances have regions of their own. |
 
 The last row was a surprise: with a fresh heap alone, one run of three still had its instances 64 bytes off.
+At first classes got their regions only at `run`. A set that was filled while modules loaded then still varied, since an import lists the script's folder again once `__pycache__` has appeared. So each `class` statement is watched.
 
 Nodes differ by a small number, which shifts the stack, the heaps and, through the stack's limit, the libraries. The seed enters it too, so a campaign tries 16 placements.
 

@@ -55,17 +55,34 @@ PyObject* allocate_instance(PyTypeObject* type, Py_ssize_t items) {
   return PyType_GenericAlloc(type, items);
 }
 
-// Python keeps a name that it has looked up for a time that depends on the addresses of older names. Such a
-// string must not take the place of an instance that has its size.
-void keep_instances_apart(PyTypeObject* type) {
+// Strings and tuples come and go with imports, and with Python's cache of looked-up names. None may take the
+// place of an instance that has its size.
+void keep_instances_apart(py::handle made) {
+  if (!PyType_Check(made.ptr())) return;  // a metaclass can return anything
+  auto* type = reinterpret_cast<PyTypeObject*>(made.ptr());
   if (PyType_HasFeature(type, Py_TPFLAGS_HEAPTYPE) && type->tp_alloc == PyType_GenericAlloc)
     type->tp_alloc = allocate_instance;
-  const py::object subclasses_of =
-      py::handle(reinterpret_cast<PyObject*>(&PyType_Type)).attr("__subclasses__");
-  for (const py::handle subclass : subclasses_of(py::handle(reinterpret_cast<PyObject*>(type)))) {
-    auto* derived = reinterpret_cast<PyTypeObject*>(subclass.ptr());
-    if (derived->tp_base == type) keep_instances_apart(derived);
+}
+
+// For those that no `class` statement has made since `import kestrel`.
+void keep_subclasses_apart(py::handle base, const py::object& subclasses_of) {
+  for (const py::handle derived : subclasses_of(base)) {
+    if (reinterpret_cast<PyObject*>(reinterpret_cast<PyTypeObject*>(derived.ptr())->tp_base) != base.ptr())
+      continue;
+    keep_instances_apart(derived);
+    keep_subclasses_apart(derived, subclasses_of);
   }
+}
+
+void watch_class_statements() {
+  const py::object builtins = py::module_::import("builtins");
+  builtins.attr("__build_class__") =
+      py::cpp_function([build = py::object(builtins.attr("__build_class__"))](const py::args& arguments,
+                                                                              const py::kwargs& keywords) {
+        py::object made = build(*arguments, **keywords);
+        keep_instances_apart(made);
+        return made;
+      });
 }
 
 // A full collection also empties the lists of spare objects, and sets when the next one comes.
@@ -99,12 +116,14 @@ void fix_addresses() {
   PyMemAllocatorEx fixed{nullptr, allocate_object, allocate_zeroed, resize_object, release_object};
   PyMem_SetAllocator(PYMEM_DOMAIN_OBJ, &fixed);
   PySys_AddAuditHook(on_audit, nullptr);
+  watch_class_statements();
   begin_afresh();
 }
 
 void settle_addresses() {
   if (pythons_own.malloc == nullptr) return;
-  keep_instances_apart(&PyBaseObject_Type);
+  const py::object builtins = py::module_::import("builtins");
+  keep_subclasses_apart(builtins.attr("object"), builtins.attr("type").attr("__subclasses__"));
   begin_afresh();
 }
 

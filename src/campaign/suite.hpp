@@ -75,9 +75,8 @@ class Suite {
   [[nodiscard]] std::map<std::string, std::string> start_programs(const std::filesystem::path& scratch) const;
   // See campaign::rehearsal_flight.
   [[nodiscard]] pool::Trace rehearsal_flight(const std::filesystem::path& scratch) const;
-  // The campaign's own first start of them, which alone is in the real working directory. An argument that
-  // changes meanwhile is taken for one of their outputs.
-  void start_programs_first(const std::filesystem::path& scratch);
+  // The campaign's own first start of them. An argument that changes meanwhile is taken for their output.
+  void start_programs_first(const Scratch& scratch);
   // The first of their files that is no longer the one in the Spec. Empty if there is none.
   [[nodiscard]] std::string changed_program() const;
   // A job's vehicle, with its programs named as in the user's file.

@@ -32,6 +32,10 @@ def show(kept=[]):
         getattr(kept[0], f"on_{number:04}", None)
     print("at", *map(id, kept), *map(hash, {Thing() for _ in range(50)}))
 """
+MADE_WHILE_LOADING = """
+import dataclasses, json
+print("at", *map(id, [Thing() for _ in range(50)]))
+"""
 NODES = {
     "c": """#include <kestrel.h>
         int main(void) {
@@ -96,7 +100,9 @@ MANNERS = [
 
 def build(binary, language, source, program):
     if language == "python":
-        (program.parent / "places.py").write_text(PYTHON_PLACES)  # which only the first run compiles
+        (program.parent / "places.py").write_text(
+            PYTHON_PLACES + MADE_WHILE_LOADING
+        )  # which only the first run compiles
         program.write_text(f"#!{sys.executable}\nimport kestrel\nfrom places import show\n{source}")
         program.chmod(0o755)
     else:
