@@ -5,7 +5,7 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 from kestrel._core import Node, PlantHost
-from kestrel.application import MS, SECOND, US, Application, Message, Refusal, View, run
+from kestrel.application import MS, SECOND, US, Application, Fate, Message, Refusal, View, run
 from kestrel.plant import Plant
 from kestrel.signals import Signal
 
@@ -17,6 +17,7 @@ __all__ = [
     "SECOND",
     "US",
     "Application",
+    "Fate",
     "Fault",
     "KestrelError",
     "Message",

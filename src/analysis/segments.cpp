@@ -36,13 +36,23 @@ class SegmentTimes {
         waiting += ((time + flow.jitter) / flow.period + 1) * flow.burst + (other.repeat ? 1 : 0);
     }
     if (waiting > vehicle::kMaxWaitingCommands) time = kNever;
-    const Nanos reaction = vehicle_.hardware.reaction;
-    return whole(mapping, time, segment_.command_timeout - reaction, reaction);
+    // After the other gateway's reading it first lets its controller's events come.
+    const Nanos reaction = 2 * vehicle_.hardware.reaction;
+    return whole(mapping, time, segment_.command_timeout - reaction,
+                 std::min(licence_wait() + reaction, kNever));
   }
 
  private:
   [[nodiscard]] std::uint32_t key_of(const Mapping& mapping) const {
     return vehicle_.streams[mapping.stream].frame_with({}).arbitration_key();
+  }
+
+  // Any command may wait behind one that awaits its licence.
+  [[nodiscard]] Nanos licence_wait() const {
+    if (!segment_.needs_licences()) return {};
+    const Nanos report = std::max(analysis_.streams[segment_.reports].worst,
+                                  analysis_.streams[segment_.reports + segment_.gateways.size() - 1].worst);
+    return report == kNever ? kNever : vehicle_.licence_wait(segment_, report);
   }
 
   // By either gateway.
@@ -59,8 +69,12 @@ class SegmentTimes {
     Flow flow =
         flow_of(stream, can::worst_bits(stream.bytes, stream.frame_with({}).extended) * segment_.bit_time());
     flow.offset.reset();
-    if (mapping.command)
-      flow.jitter += std::min(in_group(mapping), vehicle_.deadline(stream)) + analysis_.clock_error;
+    if (mapping.command) {
+      const Nanos longest =
+          vehicle_.licence_wait(segment_, vehicle_.deadline(vehicle_.streams[segment_.reports]));
+      flow.jitter += std::min(in_group(mapping), vehicle_.deadline(stream)) +
+                     std::min(licence_wait(), longest) + analysis_.clock_error;
+    }
     return flow;
   }
 
@@ -91,7 +105,7 @@ class SegmentTimes {
   [[nodiscard]] CrossingBound whole(const Mapping& mapping, Nanos on_segment, Nanos limit,
                                     Nanos in_gateway) const {
     const Nanos group = in_group(mapping);
-    const bool bounded = on_segment != kNever && group != kNever;
+    const bool bounded = on_segment != kNever && group != kNever && in_gateway != kNever;
     return {mapping.stream, on_segment, limit,
             in_gateway,     group,      bounded ? on_segment + in_gateway + group : kNever};
   }

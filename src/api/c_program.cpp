@@ -13,6 +13,9 @@ static_assert(Refusal{KESTREL_REFUSED_NOT_MEMBER} == Refusal::not_member &&
               Refusal{KESTREL_REFUSED_EXCLUDED} == Refusal::excluded &&
               Refusal{KESTREL_REFUSED_CORRUPTED} == Refusal::corrupted &&
               KESTREL_REFUSED_CORRUPTED + 1 == kRefusalNames.size());
+static_assert(node::Fate{KESTREL_FATE_WRITTEN} == node::Fate::written &&
+              node::Fate{KESTREL_FATE_DROPPED} == node::Fate::dropped &&
+              node::Fate{KESTREL_FATE_UNCERTAIN} == node::Fate::uncertain);
 
 CProgram::CProgram(std::function<void()> serve)
     : coroutine_([this, serve = std::move(serve)] { failure_ = report_failure_of(serve); }) {}
@@ -125,6 +128,17 @@ void CNode::on_refuse(StreamId stream, node::Serial n, Refusal reason) {
 
 void CNode::on_unknown(StreamId stream, node::Serial n) {
   tell_outcome(KESTREL_EVENT_UNKNOWN, stream, n, [](kestrel_event& /*event*/) {});
+}
+
+void CNode::on_command(StreamId stream, node::Position position, node::Fate fate) {
+  tell_outcome(KESTREL_EVENT_COMMAND, stream, 0, [&](kestrel_event& event) {
+    event.position = position;
+    event.fate = static_cast<kestrel_fate>(fate);
+  });
+}
+
+void CNode::on_gap(StreamId stream, std::uint32_t count) {
+  tell_outcome(KESTREL_EVENT_GAP, stream, count, [](kestrel_event& /*event*/) {});
 }
 
 void CNode::on_bus_health(BusId bus, bool working) {

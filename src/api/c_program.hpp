@@ -73,6 +73,8 @@ class CNode final : public CProgram, node::Application {
   void on_accept(StreamId stream, node::Serial n, node::Position position, bool late) override;
   void on_refuse(StreamId stream, node::Serial n, Refusal reason) override;
   void on_unknown(StreamId stream, node::Serial n) override;
+  void on_command(StreamId stream, node::Position position, node::Fate fate) override;
+  void on_gap(StreamId stream, std::uint32_t count) override;
   void on_bus_health(BusId bus, bool working) override;
   void on_fetched(node::Position position, const node::Entry& entry) override;
   void on_provisional(node::Position from) override;

@@ -197,11 +197,14 @@ std::string header_for(const vehicle::Vehicle& vehicle) {
   Labels labels;
   for (StreamId id = 0; id < names.size(); ++id) {
     const vehicle::Stream& stream = vehicle.streams[id];
-    // The C++ callbacks count a gateway's copy, so its original holds its place too.
-    const vehicle::Stream& listed = vehicle.streams[vehicle.original(id)];
+    // The C++ callbacks count the gateways' copies and reports, so the next stream holds their places too.
+    const auto next = std::ranges::find_if(vehicle.streams.begin() + id, vehicle.streams.end(),
+                                           &vehicle::Stream::is_declared);
+    if (next == vehicle.streams.end()) break;
+    const vehicle::Stream& listed = *next;
     digests += fmt::format("      {}, \"{}{}\",\n", literal(listed.name), layout_digest(listed),
                            listed.retired ? kRetiredMark : "");
-    if (stream.is_copy) continue;
+    if (!stream.is_declared()) continue;
     const std::string& name = names[id];
     numbers += fmt::format(
         "enum {{ KESTREL_STREAM_{0} = {1}, KESTREL_BYTES_{0} = {2} }};  // {3}, from {4}\n", upper_case(name),

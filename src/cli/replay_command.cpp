@@ -12,6 +12,7 @@
 #include "sim/interrupt.hpp"
 #include "sim/recorded_parts.hpp"
 #include "vehicle/programs.hpp"
+#include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -92,6 +93,9 @@ class ReplayCommand final : public Command {
     os::outlive_output();
     given_.gate.validate();
     std::vector<sim::RecordedPart> parts = sim::recorded_parts(recorded_);
+    // Up to 0.7.0 gateways made no reports, so the streams that a resume added now come after those.
+    for (std::size_t part = 1; part < parts.size() && !parts[part].job.vehicle.segments.empty(); ++part)
+      parts[part].job.vehicle = vehicle::carry_over(parts[part - 1].job.vehicle, parts[part].job.vehicle);
     sim::Job& last = parts.back().job;
     std::ranges::copy(given_.injected_faults(last.vehicle), std::back_inserter(last.injections));
     // All that can refuse it comes before the first part.

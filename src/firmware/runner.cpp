@@ -13,6 +13,7 @@ Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Applicat
     : ApplicationHost(vehicle, boot.self, application), boot_(boot) {
   now_ = boot.now;
   counts_ = arena.take<Counts>(vehicle.streams.size());
+  news_.use(arena.take<node::SegmentNews::Open>(node::SegmentNews::room_for(vehicle, boot.self)));
   requests_.use(arena.take<std::uint8_t>(node::RequestQueue::memory_for(kQueueBytes)));
 }
 
@@ -109,8 +110,7 @@ void Runner::on_deliver(node::Position first, std::span<const protocol::Entry> e
   while (!entries.empty()) {
     const std::size_t count = std::min(entries.size(), given.size());
     std::ranges::transform(entries.first(count), given.begin(), node::Entry::from);
-    merge_copies(std::span(given).first(count));
-    application_.on_entries(first, std::span(given).first(count));
+    give_entries(first, std::span(given).first(count));
     first += count;
     entries = entries.subspan(count);
   }

@@ -91,7 +91,7 @@ void RecordingRunner::on_unknown(StreamId stream, node::Serial n) {
 void RecordingRunner::on_excluded() {
   record_.add(record::Event{.at = now_, .kind = record::EventKind::excluded});
   say("no longer a member");
-  application_.on_excluded();
+  Runner::on_excluded();
 }
 
 void RecordingRunner::on_wrong_plan() {

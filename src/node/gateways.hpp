@@ -16,7 +16,8 @@ class Gateways {
       if (segment.station_of(node))
         front_ =
             &gateways_.emplace_back(vehicle, id, controllers, slots_.emplace_back(segment.mappings.size()),
-                                    *front_, frames_.emplace_back(Gateway::frames_for(vehicle, id)));
+                                    *front_, frames_.emplace_back(Gateway::frames_for(vehicle, id)),
+                                    commands_.emplace_back(Gateway::commands_for(vehicle, id)));
       ++id;
     }
   }
@@ -28,6 +29,7 @@ class Gateways {
   Application* front_;
   std::list<std::vector<Gateway::Slot>> slots_;
   std::list<std::vector<Gateway::Frame>> frames_;
+  std::list<std::vector<Gateway::Command>> commands_;
   std::list<Gateway> gateways_;
 };
 

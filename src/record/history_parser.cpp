@@ -61,6 +61,7 @@ class Parser {
       if (entry.is_view() && !vehicle_.segments.empty()) {
         Nanos& first = line.has("gateways_stay") ? first_new_view_ : first_old_view_;
         first = std::min(first, at);
+        if (line.has("gateways_report")) first_reporting_view_ = std::min(first_reporting_view_, at);
       }
       sink_.add(Batch{at, line.count<Position>("pos"), line.count<std::uint32_t>("life"),
                       node_named(line.text("node"))},
@@ -82,6 +83,12 @@ class Parser {
                        .to = *last_old + std::chrono::microseconds(1),
                        .finished = true,
                        .urgent_deadline = vehicle_.urgent_deadline()});
+    if (first_new_view_ != kNever && first_reporting_view_ == kNever)
+      parts.push_back({.version = "0.7.0",
+                       .to = end_.at + std::chrono::microseconds(2),
+                       .finished = true,
+                       .urgent_deadline = vehicle_.urgent_deadline()});
+    for (Part& part : parts) part.gateways_report = part.to > first_reporting_view_;
     std::ranges::sort(parts, {}, &Part::to);
     return parts;
   }
@@ -216,6 +223,7 @@ class Parser {
   std::optional<Nanos> last_bare_omission_;
   Nanos first_old_view_ = kNever;  // of a vehicle with gateways, as 0.6.0 wrote it
   Nanos first_new_view_ = kNever;
+  Nanos first_reporting_view_ = kNever;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "vehicle/segment_report.hpp"
 #include "wire/notation.hpp"
 
 namespace kestrel::record {
@@ -46,6 +47,20 @@ void append_nodes(std::string& out, NodeSet nodes, std::span<const std::string> 
   out += ']';
 }
 
+void append_report(std::string& out, const vehicle::SegmentReport& report,
+                   std::span<const std::string> lanes) {
+  using enum vehicle::SegmentReport::Kind;
+  out.append(R"(,"report":{"kind":")").append(name_of(report.kind, vehicle::kReportKindNames)) += '"';
+  if (report.has_fate()) append_number(out, R"(,"through":)", report.through);
+  if (report.is_of_commands()) {
+    append_number(out, R"(,"licence":)", report.licence);
+  } else if (!report.yields && !report.takes && report.lane < lanes.size()) {
+    out.append(R"(,"stream":)").append(lanes[report.lane]);
+    if (report.kind == gap || report.kind == backlog) append_number(out, R"(,"count":)", report.count);
+  }
+  out += report.yields ? R"(,"yields":true})" : report.takes ? R"(,"takes":true})" : "}";
+}
+
 std::string_view opening(const HistoryEntry& entry) {
   return entry.is_view() ? R"({"ev":"view")" : R"({"ev":"deliver")";
 }
@@ -59,7 +74,8 @@ std::string_view closing(const HistoryEntry& entry) { return entry.is_view() ? "
 LineFormat::LineFormat(const vehicle::Vehicle& vehicle)
     : nodes_(quoted_names(vehicle.nodes)),
       streams_(quoted_names(vehicle.streams)),
-      classes_(quoted_names(vehicle.classes)) {
+      classes_(quoted_names(vehicle.classes)),
+      report_lanes_(vehicle.streams.size()) {
   for (const vehicle::Stream& stream : vehicle.streams)
     signals_.push_back({stream.signals, quoted_names(stream.signals)});
   for (std::size_t id = 0; id < vehicle.streams.size(); ++id) {
@@ -70,6 +86,10 @@ LineFormat::LineFormat(const vehicle::Vehicle& vehicle)
     Segment& names =
         segments_.emplace_back(Segment{R"(,"segment":)" + nlohmann::json(segment.name).dump(), {}});
     for (const NodeId gateway : segment.gateways) names.stations.push_back(nodes_[gateway]);
+    for (std::size_t station = 0; station < segment.gateways.size(); ++station) {
+      for (const vehicle::Mapping& mapping : segment.mappings)
+        report_lanes_[segment.reports + station].push_back(streams_[mapping.stream]);
+    }
     std::ranges::copy(quoted_names(segment.devices), std::back_inserter(names.stations));
   }
 }
@@ -116,9 +136,12 @@ void LineFormat::append_content(std::string& out, Position position, const Histo
     out += R"(,"members":)";
     append_nodes(out, entry.members(), nodes_);
     if (!segments_.empty() && gateways_stay) out += R"(,"gateways_stay":true)";
+    if (!segments_.empty() && gateways_report) out += R"(,"gateways_report":true)";
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
     append_payload(out, entry);
+    if (const std::vector<std::string>& lanes = report_lanes_.at(entry.stream); !lanes.empty())
+      append_report(out, vehicle::SegmentReport::from(entry.data, position), lanes);
   }
 }
 
@@ -210,6 +233,7 @@ void HistoryPrinter::on_event(const Event& event) {
 // An info that is amended as the next part starts is a Part too, with no length and no end.
 void HistoryPrinter::on_part(const Part& part) {
   if (part.is_before("0.7.0")) old_until_ = std::max(old_until_, part.to);
+  if (!part.gateways_report) unreported_until_ = std::max(unreported_until_, part.to);
   if (Part& known = parts_[micros(part.to)]; !known.finished) known = part;
 }
 
@@ -245,6 +269,7 @@ void HistoryPrinter::on_delivery(const Delivery& delivery) {
   for (std::size_t index = 0; index < count; ++index) {
     contents_[index].clear();
     format_.gateways_stay = delivery.at > old_until_;
+    format_.gateways_report = delivery.at > unreported_until_;
     format_.append_content(contents_[index], delivery.first + index, delivery.entries[index]);
     contents_[index] += closing(delivery.entries[index]);
   }

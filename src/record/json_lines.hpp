@@ -33,7 +33,8 @@ class LineFormat {
 
   // A long message that is not among these has its `digest` in place of its `data`.
   Bodies bodies;
-  bool gateways_stay = true;  // false for the views of 0.6.0
+  bool gateways_stay = true;     // false for the views of 0.6.0
+  bool gateways_report = false;  // true for those of a history, after 0.7.0
 
  private:
   friend class HistoryPrinter;
@@ -50,6 +51,8 @@ class LineFormat {
   std::vector<std::string> nodes_;
   std::vector<std::string> streams_;  // a copy has its original's name, and then the field `via`
   std::vector<std::string> classes_;
+  std::vector<std::vector<std::string>>
+      report_lanes_;  // by stream: if it is of reports, those of its segment
 
   struct Segment {
     std::string field;
@@ -87,6 +90,7 @@ class HistoryPrinter final : public Observer {
   std::FILE* out_;
   bool stock_;
   Nanos old_until_ = kLongAgo;          // the end of what 0.6.0 recorded
+  Nanos unreported_until_ = kLongAgo;   // likewise, of the parts in which gateways made no reports
   std::map<std::int64_t, Part> parts_;  // those yet to end, by the microsecond in which they do
   std::string text_;
   std::string origin_;

@@ -123,9 +123,12 @@ void Outline::add_info(Nanos to, std::string_view text) {
   if (!parts.empty() && info.lineage == lineage) parts.back().program_failures.clear();
   lineage_is_latest = !info.lineage.empty();
   if (lineage_is_latest) lineage = info.lineage;
+  const auto is_of_reports = [&](const Identifier& one) {
+    return one.stream && info.vehicle.is_report(*one.stream);
+  };
   parts.push_back({info.provenance.version, parts.empty() ? Nanos{0} : parts.back().to, false,
                    info.program_failures, lineage.size(), info.vehicle.urgent_deadline(),
-                   info.vehicle.protected_deadline()});
+                   info.vehicle.protected_deadline(), std::ranges::any_of(info.identifiers, is_of_reports)});
 
   const Nanos from = starts.empty() ? Nanos{0} : starts.back().to;
   if (!amends && lineage_is_latest && !starts.empty())

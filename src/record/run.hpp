@@ -84,6 +84,7 @@ struct Part {
   std::size_t words = 0;                           // of its lineage
   Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
   Nanos protected_deadline{};                      // likewise; 0 in an outline of 0.6.0
+  bool gateways_report = false;  // its plan had identifiers for their reports, which came with 0.8.0
   // As it then was. Only a Reader knows it.
   std::shared_ptr<const vehicle::Vehicle> vehicle{};
 
@@ -92,7 +93,7 @@ struct Part {
   }
 
   KESTREL_SAVED_EXCEPT((vehicle), version, to, finished, program_failures, words, urgent_deadline,
-                       protected_deadline);
+                       protected_deadline, gateways_report);
 };
 
 // A long record is cut into files, which count from 0.

@@ -4,6 +4,7 @@ namespace kestrel::segment {
 namespace {
 
 constexpr std::uint64_t kWireDraw = 0x7365'676D'656E'7400;
+constexpr int kBitsAfterAcknowledgement = 8;
 constexpr std::size_t kMostFromOutside = 256;  // waiting at one device
 
 }  // namespace
@@ -130,6 +131,12 @@ void PlainBus::take_output() {
          .segment = id_,
          .kind = record::SegmentLine::Kind::error},
         kSimulated);
+    // Its senders learn of an error that follows the acknowledgement, since others may keep such a frame.
+    if (!attempt.sent && attempt.error != wire::Error::none &&
+        attempt.error_bit >= can::wire_length(attempt.frame) - kBitsAfterAcknowledgement)
+      tell_gateways({{.at = wire_.now(), .frame = attempt.frame, .kind = can::EventKind::send_failed},
+                     0,
+                     attempt.senders});
   }
   for (const wire::Report& report : output.reports) {
     if (report.event.kind == can::EventKind::received) take_frame(report);

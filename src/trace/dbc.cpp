@@ -228,7 +228,8 @@ void write_dbc(const record::Reader& run, const Window& window, std::FILE* out) 
   std::set<vehicle::CanId> written;
   for (StreamId index = 0; index < vehicle.streams.size(); ++index) {
     const Stream& stream = vehicle.streams[index];
-    if (stream.is_copy || (window.segment && vehicle.segments[*window.segment].mapping_of(index) == nullptr))
+    if (!stream.is_declared() ||
+        (window.segment && vehicle.segments[*window.segment].mapping_of(index) == nullptr))
       continue;
     const vehicle::CanId id = window.segment ? stream.can_id.value_or(ids[index]) : ids[index];
     if (!written.insert(id).second) continue;

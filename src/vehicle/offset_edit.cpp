@@ -29,9 +29,9 @@ std::string with_offsets(std::string text, const Vehicle& changed) {
     return byte_at(text, line_starts[where.line - 1], where.column);
   };
   // From the end, so that no edit moves a place that is still needed.
-  auto place = static_cast<std::size_t>(std::ranges::count(changed.streams, false, &Stream::is_copy));
+  auto place = static_cast<std::size_t>(std::ranges::count_if(changed.streams, &Stream::is_declared));
   for (std::size_t id = changed.streams.size(); id-- > 0;) {
-    if (changed.streams[id].is_copy) continue;
+    if (!changed.streams[id].is_declared()) continue;
     --place;
     const std::optional<Nanos> offset = changed.streams[id].offset;
     if (!offset || offset == before.streams[id].offset) continue;

@@ -56,8 +56,9 @@ void carry_nodes(Vehicle& merged, const Vehicle& next) {
 }
 
 void carry_streams(Vehicle& merged, const Vehicle& next) {
-  for (Stream& stream : merged.streams) stream.retired = true;
+  for (Stream& stream : merged.streams) stream.retired = !stream.is_report;
   for (int place = 0; Stream stream : next.streams) {
+    if (stream.is_report) continue;  // they go with the segments, which must stay the same
     stream.rank = stream.rank.value_or(place);
     ++place;
     stream.sender = merged.find_node(next.nodes[stream.sender].name).value();
@@ -95,7 +96,8 @@ std::vector<Segment> without_wirings(std::vector<Segment> segments) {
 // The record is judged by its latest vehicle, so each frame on a segment must keep its meaning.
 void keep_segments(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
   std::vector<Segment> segments = next.segments;
-  for (Segment& segment : segments) {
+  for (std::size_t id = 0; Segment & segment : segments) {
+    if (id < earlier.segments.size()) segment.reports = earlier.segments[id++].reports;
     for (NodeId& node : segment.gateways) node = merged.find_node(next.nodes[node].name).value();
     for (Mapping& mapping : segment.mappings) {
       const auto same = std::ranges::find(merged.streams, next.streams[mapping.stream].name, &Stream::name);
@@ -118,7 +120,8 @@ void keep_segments(Vehicle& merged, const Vehicle& earlier, const Vehicle& next)
 // A stream or a node keeps the priority that its file was proved with. That needs no rank if the places
 // agree.
 void drop_needless_ranks(Vehicle& merged) {
-  auto live = merged.streams | std::views::filter([](const Stream& stream) { return !stream.retired; });
+  auto live = merged.streams |
+              std::views::filter([](const Stream& stream) { return !stream.retired && !stream.is_report; });
   const bool in_order = std::ranges::is_sorted(live, {}, &Stream::rank);
   for (Stream& stream : merged.streams) {
     if (in_order || stream.retired) stream.rank.reset();
@@ -175,7 +178,9 @@ Vehicle without_retired_load(Vehicle vehicle) {
 std::vector<StreamId> by_rank(const Vehicle& vehicle) {
   std::vector<StreamId> order(vehicle.streams.size());
   std::iota(order.begin(), order.end(), StreamId{0});
-  std::ranges::stable_sort(order, {}, [&](StreamId id) { return vehicle.streams[id].rank.value_or(id); });
+  std::ranges::stable_sort(order, {}, [&](StreamId id) {
+    return std::pair(vehicle.streams[id].is_report, vehicle.streams[id].rank.value_or(id));
+  });
   return order;
 }
 

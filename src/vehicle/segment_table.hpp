@@ -12,6 +12,8 @@ void read_segments(Vehicle& vehicle, const TomlTable& root);
 std::optional<SegmentId> segment_of(const Vehicle& vehicle, const TomlTable& stream);
 // Adds such a stream to the vehicle and to its segment, with a copy for the second gateway if it needs one.
 void add_plain_stream(Vehicle& vehicle, SegmentId id, Stream stream, const TomlTable& table);
+// Adds each gateway's stream of reports on each of its segments, once those have all their mappings.
+void add_report_streams(Vehicle& vehicle);
 
 // Its table, and those of its devices.
 std::string to_toml(const Segment& segment, const Vehicle& vehicle);

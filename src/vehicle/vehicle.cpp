@@ -103,13 +103,6 @@ const Text& Vehicle::name_of(Station station) const {
              : segment.devices.at(station.station - segment.gateways.size()).name;
 }
 
-const Mapping* Vehicle::mapping_of(StreamId stream) const {
-  for (const Segment& segment : segments) {
-    if (const Mapping* mapping = segment.mapping_of(original(stream))) return mapping;
-  }
-  return nullptr;
-}
-
 const Text& Vehicle::sender_name(StreamId stream) const {
   const Mapping* mapping = mapping_of(stream);
   if (mapping == nullptr || mapping->command) return nodes[streams[stream].sender].name;
@@ -122,7 +115,7 @@ double Vehicle::load(const Stream& stream) const {
 
 double Vehicle::application_load() const {
   double total = 0;
-  for (const Stream& stream : streams) total += stream.retired || stream.is_copy ? 0 : load(stream);
+  for (const Stream& stream : streams) total += stream.retired || !stream.is_declared() ? 0 : load(stream);
   return total;
 }
 

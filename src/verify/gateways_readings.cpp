@@ -1,5 +1,5 @@
-// From a device to the group: the frames of a device that keeps its pace cross once each, in order, as soon
-// as they may.
+// From a device to the group: the delivered readings are a subsequence of the segment's frames, and programs
+// are told of those that are missing.
 #include <ranges>
 
 #include "verify/gateways.hpp"
@@ -7,285 +7,182 @@
 namespace kestrel::verify {
 namespace {
 
-constexpr std::size_t kMostUnderWay = 1024;
-constexpr std::size_t kMostSent = 4096;
-// A claim takes one removal time, or two beside a babbler, and its rounds end only at beats.
-constexpr int kRemovalTimesToClaim = 4;
+constexpr std::size_t kMostPending = 2 * vehicle::kMostWaitingReadings;
+constexpr std::size_t kMostPassed = 256;
+constexpr int kTimerSlackBits = 300;
+constexpr int kSlowestGain = 40;  // one part in so many: a gateway that catches up more slowly may skip
+
+// How far a gateway's timer for so long a wait may be out.
+Nanos slack(const vehicle::Vehicle& vehicle, Nanos wait) {
+  return kTimerSlackBits * vehicle.bit_time() + 2 * vehicle.hardware.reaction + vehicle.hardware.jitter +
+         std::chrono::ceil<Nanos>(wait * 3e-6 * vehicle.hardware.clock_ppm);
+}
+
+Nanos gap_of(const vehicle::Stream& stream) { return stream.min_gap.value_or(stream.period); }
 
 }  // namespace
 
-void Gateways::hear(Post& post, const vehicle::Mapping& mapping, const record::SegmentLine& line) {
-  Lane& lane = lane_of(post, mapping);
-  if (line.since == line.at) lane.lately.push_back({.data = line.frame.data, .at = line.at});
-  if (lane.lately.size() > kMostRemembered) lane.lately.pop_front();
-  // A real gateway dates the frames of a stall just after it.
-  const bool stalled = line.at <= post.stalled_until + (line.since == line.at ? slack({}) : Nanos{0});
-  // The queue of a stalled gateway may overflow, so it is not known which frame it saw last.
-  const bool may_be_known = std::exchange(lane.unsure, stalled) && !mapping.counter.empty();
-  const bool repeated = std::exchange(lane.previous, line.frame.data) == line.frame.data &&
-                        !mapping.counter.empty() && !may_be_known;
-  if (stalled) {
-    for (Lane& each : post.lanes) each.owed_since = kNever;
-  }
-  if (repeated) return;
-  if (!stalled && !may_be_known) lane.owed_since = std::min(lane.owed_since, line.at);
-  if (!stalled && !lane.fresh.empty()) lane.fresh.back().overtaken_at = line.at;
-  // The first few may be all that a stalled gateway's controller has kept.
-  const int first_few = context_->vehicle.hardware.rx_queue + context_->vehicle.waiting_readings(mapping);
-  if (lane.fresh.size() > first_few + kMostRemembered) lane.fresh.erase(lane.fresh.begin() + first_few);
-  Heard heard{.data = line.frame.data, .queued = line.since, .at = line.at};
-  note_pace(post, mapping, heard, stalled);
-  if (may_be_known) heard.turn = kNever;
-  lane.fresh.push_back(heard);
-}
-
-// Gives the frame its turn. Those before it may be left out if it has come before theirs, or there is no
-// room.
-void Gateways::note_pace(Post& post, const vehicle::Mapping& mapping, Heard& heard, bool stalled) {
-  Lane& lane = lane_of(post, mapping);
-  const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-  const Nanos gap = stream.min_gap.value_or(stream.period);
-  // A real gateway dates a frame by when it read it, which after a stall says nothing of the device's pace.
-  const bool real = heard.queued == heard.at;
-  const bool dated = !real || heard.at > std::max(post.stalled_until, post.held_until) + slack({});
-  const bool keeps_pace = dated && lane.next_turn - gap + (real ? slack({}) : kSameInstant) < heard.at;
-  if (!keeps_pace || std::ssize(lane.fresh) >= context_->vehicle.waiting_readings(mapping)) {
-    for (Heard& earlier : lane.fresh) earlier.turn = kNever;
-  }
-  heard.turn = keeps_pace ? std::max(heard.at, lane.next_turn) : kNever;
-  lane.next_turn = std::min(heard.turn + gap, kNever);
-  if (stalled && post.stalled_frames > context_->vehicle.hardware.rx_queue) heard.turn = kNever;
-}
-
-void Gateways::excuse(Lane& lane) {
-  lane.owed_since = kNever;
-  for (Heard& heard : lane.fresh) heard.turn = kNever;
-}
-
-// What a standby heard after that reading's frame has yet to cross, if it can tell which frame that was.
-void Gateways::take_reading(Post& post, const vehicle::Mapping& mapping, const record::HistoryEntry& entry,
-                            Nanos at) {
-  Lane& lane = lane_of(post, mapping);
-  const NodeId sender = context_->vehicle.streams[entry.stream].sender;
-  const bool again = std::exchange(lane.delivered, entry.data) == entry.data;
-  lane.delivered_at = at;
-  follow_claim(post, sender, at);
-  if (sender == post.node || post.active_since != kNever) return;
-  const auto frame = std::ranges::find(lane.fresh, entry.data, &Heard::data);
-  const bool plain = !again && std::ranges::count(lane.fresh, entry.data, &Heard::data) == 1 &&
-                     lane.fresh.end() - frame <= context_->vehicle.waiting_readings(mapping);
-  if (frame != lane.fresh.end()) lane.fresh.erase(lane.fresh.begin(), frame + 1);
-  if (!plain || lane.fresh.empty()) excuse(lane);
-  if (lane.owed_since != kNever) lane.owed_since = std::max(lane.owed_since, lane.fresh.front().at);
-  if (lane.next_turn == kNever && lane.fresh.empty()) {
-    const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-    lane.next_turn = at + stream.min_gap.value_or(stream.period);
-  }
-}
-
-// The active gateway has passed on nothing for as long as a failed one stays in the view.
-bool Gateways::may_claim(const Post& post, const Heard& heard, Nanos at) const {
-  const Nanos removal = context_->vehicle_at(at).bound.removal;
-  const Nanos served_at = std::ranges::max(post.lanes | std::views::transform(&Lane::delivered_at));
-  return post.member && at >= std::max(heard.at, served_at) + removal - std::min(slack(removal), removal / 2);
-}
-
-void Gateways::check_submit(Post& post, const vehicle::Mapping& mapping, const record::Event& submit) {
-  const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-  Lane& lane = lane_of(post, mapping);
-  const auto fail = [&](const char* check, std::string_view why) {
-    blame(post, Promise::agreement, check, submit.at,
-          fmt::format("submitted a reading of {} {}", stream.name, why));
-  };
-  const Nanos gap = stream.min_gap.value_or(stream.period);
-  const auto heard = std::ranges::find(lane.fresh, submit.data, &Heard::data);
-  if (post.active_since == kNever &&
-      (heard == lane.fresh.end() ||
-       (heard->at > post.relieved_at && !may_claim(post, lane.fresh.front(), submit.at))))
-    fail("reading-from-standby", "while it was not active");
-  // Up to 0.6.0 the gap was in vehicle time, which may leap while the gateway or the group recovers.
-  const Situation& situation = context_->situation;
-  const Nanos calm_from =
-      std::max(lane.submitted_at - context_->vehicle.hardware.deadline_recovery(), Nanos{1});
-  if (!cables_[post.segment].ended && !post.leaving && submit.at < lane.submitted_at + gap - slack(gap) &&
-      situation.timely(lane.submitted_at, submit.at) &&
-      contains(situation.timeline().throughout(calm_from, submit.at).members(), post.node))
-    fail("reading-too-soon", "within min_gap_ms of the last");
-  if (heard != lane.fresh.end()) {
-    std::deque<Heard>& under_way = under_way_[submit.stream];
-    if (under_way.size() == kMostUnderWay) under_way.pop_front();
-    if (submit.n == 0) under_way.clear();  // of an earlier life
-    under_way.push_back({.data = heard->data,
-                         .queued = heard->queued,
-                         .at = heard->at,
-                         .n = submit.n,
-                         .submitted_at = submit.at});
-    if (heard->overtaken_at + kSameInstant <= submit.at && is_too_fast(post, lane, gap) &&
-        std::ranges::count(lane.fresh, submit.data, &Heard::data) == 1)
-      fail("reading-not-heard", "that was not the newest frame of a device that sends too fast");
-    check_against_device(post, mapping, *heard, submit.at);
-    lane.passed_at = heard->at;
-    if (heard != lane.fresh.begin()) lane.next_turn = kNever;
-    lane.fresh.erase(lane.fresh.begin(), heard + 1);
-    if (lane.next_turn == kNever && lane.fresh.empty()) lane.next_turn = submit.at + gap;
-  } else if (submit.data == lane.submitted || submit.data == lane.delivered) {
-    fail("reading-repeated", "that had been passed on already");
-  } else {
-    fail("reading-not-heard", "that was no frame that it had yet to pass on");
-  }
-  lane.submitted = submit.data;
-  cables_[post.segment].served_at = lane.submitted_at = submit.at;
-  lane.behind_since = lane.fresh.empty() ? kNever : std::min(lane.behind_since, submit.at);
-  if (std::ranges::count(lane.fresh, submit.data, &Heard::data) != 0) excuse(lane);
-  const auto owed = std::ranges::find_if(lane.fresh, [](const Heard& one) { return one.turn != kNever; });
-  lane.owed_since = owed == lane.fresh.end() ? kNever : owed->at;
-}
-
-// Two frames have come within one gap of the last that it passed on, so the first of them had no turn.
-bool Gateways::is_too_fast(const Post& post, const Lane& lane, Nanos gap) const {
-  return lane.fresh.size() > 1 && lane.fresh[1].at < lane.passed_at + gap - slack(gap) &&
-         lane.passed_at > std::max({post.stalled_until, post.held_until, post.active_since}) + slack({});
-}
-
-// These two know nothing of how a gateway keeps its gaps, or of what a standby remembers.
-void Gateways::check_against_device(Post& post, const vehicle::Mapping& mapping, const Heard& heard,
-                                    Nanos at) {
-  const std::string& name = context_->vehicle.streams[mapping.stream].name;
-  Lane& lane = lane_of(post, mapping);
-  const Nanos patience = context_->vehicle.hardware.deadline_recovery();
-  const Nanos held_until = std::max({post.stalled_until, post.held_until, post.active_since}) + slack({});
-  const bool may_skip = post.leaving || cables_[post.segment].ended ||
-                        at >= lane.behind_since + patience - slack(patience) ||
-                        (is_of_0_6(at) && lane.fresh.front().at <= held_until);
-  const Heard& first_due = *std::ranges::find_if(lane.fresh, [&](const Heard& one) {
-    return &one == &heard || (one.turn != kNever && one.data != lane.submitted);
-  });
-  if (!may_skip && &first_due != &heard) {
-    blame(post, Promise::no_silent_failure, "reading-lost", first_due.at,
-          fmt::format("dropped a reading of {}, though the device kept its pace", name));
-  }
-
-  const auto crossed = delivered_through_.find(mapping.stream);
-  // For real gateways, see check_passed_once.
-  if (!post.alone || !contains(context_->situation.view(), post.node) ||
-      crossed == delivered_through_.end() || heard.queued == heard.at)
-    return;
-  const auto is_newer = [&](const Heard& one) {
-    return one.data == heard.data && one.at > crossed->second.at;
-  };
-  // Nobody can tell equal frames apart, so it may stand for one that has not crossed.
-  if (std::ranges::none_of(lane.fresh, is_newer) &&
-      std::ranges::count(sent_[mapping.stream], heard.data) == 0) {
-    blame(post, Promise::agreement, "reading-repeated", at,
-          fmt::format("submitted a reading of {} that was no newer than one already delivered", name));
-  }
-}
-
-void Gateways::note_sent(StreamId stream, const can::Bytes& data) {
-  std::deque<can::Bytes>& sent = sent_[stream];
-  sent.push_back(data);
-  if (sent.size() > kMostSent) sent.pop_front();
-}
-
-// Whichever gateway passed it on, it is a later frame of the device's than the reading before it.
-void Gateways::check_sequence(const record::HistoryEntry& entry, Nanos at) {
+void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
+                            const record::SegmentLine& line) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
-  const vehicle::Mapping& mapping = *vehicle.mapping_of(entry.stream);
-  std::deque<can::Bytes>& sent = sent_[mapping.stream];
-  const auto frame = std::ranges::find(sent, entry.data);
-  if (frame != sent.end()) return void(sent.erase(sent.begin(), frame + 1));
-  if (sent.size() == kMostSent || is_of_0_6(at)) return;
-  for (const Post& post : posts_) {
-    if (post.segment != mapping.segment || post.node != vehicle.streams[entry.stream].sender) continue;
-    blame(post, Promise::agreement, "reading-repeated", at,
-          fmt::format("passed on a reading of {} that was no newer than the one before it",
-                      vehicle.streams[mapping.stream].name));
+  Readings& readings = segment.readings[mapping.stream];
+  // Each gateway on a flatsat records the frames that it hears itself, as it reads them.
+  const bool is_real = line.senders == 0 && line.since == line.at;
+  Frame frame{line.frame.data, line.since, line.at, line.receivers, 0, line.senders != 0};
+  for (NodeId station = 0; station < segment.gateways.size(); ++station) {
+    Gateway& gateway = segment.gateways[station];
+    if (!contains(line.receivers, station) || line.at >= segment.ended_at) continue;
+    const bool stalled = line.at <= gateway.stalled_until + (is_real ? slack(vehicle, {}) : Nanos{0});
+    gateway.stalled_frames = stalled ? gateway.stalled_frames + 1 : 0;
+    if (!stalled || (!is_real && gateway.stalled_frames <= vehicle.hardware.rx_queue / 2))
+      frame.witnesses |= only(station);
   }
-}
+  if (frame.sent) ++figures_of(mapping.stream).offered;
 
-void Gateways::check_claims(Post& post, Nanos now) {
-  if (!post.member || post.leaving) return;
-  const Situation& situation = context_->situation;
-  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
-    Lane& lane = lane_of(post, mapping);
-    if (lane.owed_since == kNever) continue;
-    const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-    const Nanos gap = stream.min_gap.value_or(stream.period);
-    const Nanos due = std::max({lane.owed_since, std::max(lane.delivered_at, lane.submitted_at) + gap,
-                                cables_[post.segment].served_at, post.stalled_until, post.held_until});
-    const Nanos limit = due + kRemovalTimesToClaim * context_->vehicle.bound.removal + slack(gap);
-    if (now <= limit || now <= limit + may_queue(post, mapping.stream, now)) continue;
-    if (!situation.timely(due, now) ||
-        !contains(situation.timeline().throughout(due, now).members(), post.node) || is_of_0_6(now))
-      continue;
-    blame(post, Promise::no_silent_failure, "reading-lost", due,
-          fmt::format("did not take over, though nobody passed on the reading of {} that it heard at {}",
-                      stream.name, millis(lane.owed_since)));
-    lane.owed_since = kNever;
-  }
-}
-
-void Gateways::check_owed_readings(Post& post, Nanos now) {
-  if (post.active_since == kNever || (post.leaving && !contains(context_->situation.view(), post.node)))
-    return;
-  // A leaver pauses for its outcomes, and then for its removal.
-  const vehicle::Vehicle& vehicle = context_->vehicle;
-  const Nanos pause = post.leaving ? vehicle.hardware.deadline_recovery() : Nanos{0};
-  for (const vehicle::Mapping& mapping : segment_of(post).mappings) {
-    Lane& lane = lane_of(post, mapping);
-    if (lane.owed_since == kNever) continue;
-    const vehicle::Stream& stream = context_->vehicle.streams[mapping.stream];
-    const Nanos gap = stream.min_gap.value_or(stream.period);
-    const Nanos due = std::max({lane.owed_since, post.active_since, lane.submitted_at + gap,
-                                post.stalled_until, post.held_until, post.yielded_until});
-    if (now <= due + pause + slack(gap)) continue;
-    blame(post, Promise::no_silent_failure, "reading-lost", due,
-          fmt::format("did not submit the reading of {} that it heard at {}", stream.name,
-                      millis(lane.owed_since)));
-    lane.owed_since = kNever;
-  }
-}
-
-// A real gateway dates a frame by when it read it. Two have one frame if they read those bytes at nearly the
-// same time, and neither heard them twice.
-void Gateways::check_passed_once(StreamId via, const Heard& heard, Nanos at) {
-  const vehicle::Vehicle& vehicle = context_->vehicle;
-  const vehicle::Mapping& mapping = *vehicle.mapping_of(via);
-  const vehicle::Stream& stream = vehicle.streams[mapping.stream];
-  const Nanos near = vehicle.bound.removal / 8;
-  const auto heard_once = [&](Post& post) {
-    return post.segment != mapping.segment ||
-           std::ranges::count_if(lane_of(post, mapping).lately, [&](const Heard& one) {
-             return one.data == heard.data && abs(one.at - heard.at) < 3 * near;
-           }) == 1;
-  };
-  const auto is_same = [&](const Heard& one) {
-    return one.data == heard.data && abs(one.at - heard.at) < near;
-  };
-  for (Post& post : posts_) {
-    if (post.segment != mapping.segment) continue;
-    std::deque<Heard>& crossed = lane_of(post, mapping).crossed;
-    if (post.node == vehicle.streams[via].sender) {
-      crossed.push_back(heard);
-      if (crossed.size() > kMostRemembered) crossed.pop_front();
-    } else if (std::ranges::any_of(crossed, is_same) && std::ranges::all_of(posts_, heard_once)) {
-      blame(post, Promise::agreement, "reading-repeated", at,
-            fmt::format("passed on a reading of {} that the other gateway passed on too", stream.name));
+  // It is no new frame if it is another station's line of the same, or a retransmission with a counter.
+  const Nanos near = is_real ? vehicle.bound.removal / 8 : Nanos{0};
+  Frame* same = nullptr;
+  bool is_newest = true;
+  for (std::deque<Frame>* frames : {&readings.pending, &readings.passed}) {
+    for (Frame& one : std::views::reverse(*frames)) {
+      const bool is_repeat = std::exchange(is_newest, false) && !mapping.counter.empty();
+      if (!is_repeat && one.at < line.at - near) break;
+      if (one.data == frame.data && (is_repeat || (one.heard_by & frame.heard_by) == 0)) same = &one;
     }
   }
+  if (same != nullptr) {
+    same->heard_by |= frame.heard_by;
+    same->witnesses |= frame.witnesses;
+    same->sent |= frame.sent;
+    return;
+  }
+  if (is_real && frame.witnesses != 0) ++figures_of(mapping.stream).offered;
+
+  const Nanos gap = gap_of(vehicle.streams[mapping.stream]);
+  if (line.at < readings.turn + (is_real ? slack(vehicle, {}) : 2 * vehicle.hardware.jitter))
+    readings.too_fast_at = line.at;
+  if (line.at < readings.turn + gap + gap / kSlowestGain) readings.no_room_at = line.at;
+  if (line.at >= readings.turn) readings.turn = std::max(line.at, readings.turn + gap);
+  if (readings.pending.empty()) readings.emptied_at = line.at;
+  if (readings.pending.size() == kMostPending) {
+    readings.pending.pop_front();
+    readings.overflowed = true;
+  }
+  readings.pending.push_back(frame);
 }
 
-void Gateways::time_reading(const record::HistoryEntry& entry, Nanos at) {
-  Crossings& figures = figures_of(context_->vehicle.original(entry.stream));
+// Whatever a device does, the main buses are unharmed.
+void Gateways::check_pace(Segment& segment, NodeId station, const record::Event& submit) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const vehicle::Mapping* mapping = plan_of(segment).mapping_of(vehicle.original(submit.stream));
+  if (mapping == nullptr || mapping->command) return;
+  const vehicle::Stream& stream = vehicle.streams[mapping->stream];
+  const Nanos last = std::exchange(segment.readings[mapping->stream].submitted_at.at(station), submit.at);
+  const Gateway& gateway = segment.gateways[station];
+  if (submit.at >= last + gap_of(stream) - slack(vehicle, gap_of(stream)) || gateway.member_since > last ||
+      gateway.going || submit.at >= segment.ended_at || gateway.stalled_until + slack(vehicle, {}) >= last)
+    return;
+  blame(segment, Promise::agreement, "reading-too-soon", submit.at,
+        fmt::format("{} submitted a reading of {} within min_gap_ms of the last", context_->name(submit.node),
+                    stream.name));
+}
+
+// The oldest frame with its bytes stands for it.
+void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const StreamId stream = vehicle.original(entry.stream);
+  const NodeId sender = vehicle.streams[entry.stream].sender;
+  Readings& readings = segment.readings[stream];
+  Crossings& figures = figures_of(stream);
   ++figures.crossed;
-  std::deque<Heard>& under_way = under_way_[entry.stream];
-  const auto heard = std::ranges::find(under_way, entry.data, &Heard::data);
-  if (heard == under_way.end()) return;
-  figures.slowest = std::max(figures.slowest, at - heard->queued);
-  if (heard->queued == heard->at) check_passed_once(entry.stream, *heard, at);
-  Heard& newest = delivered_through_[context_->vehicle.original(entry.stream)];
-  if (heard->at >= newest.at) newest = *heard;
-  under_way.erase(under_way.begin(), heard + 1);
+  readings.delivered_at = at;
+  // Only a node that had stalled has this position, and later ones have been judged.
+  const auto skipped = std::ranges::find(readings.skipped, entry.data, &Frame::data);
+  if (!is_newest && skipped != readings.skipped.end()) return void(readings.skipped.erase(skipped));
+  const auto fail = [&](const char* check, std::string_view why) {
+    if (readings.overflowed) return;
+    blame(segment, Promise::agreement, check, at,
+          fmt::format("{} passed on a reading of {} {}", context_->name(sender), vehicle.streams[stream].name,
+                      why));
+  };
+  const auto was_heard = [&, station = plan_of(segment).station_of(sender).value()](const Frame& one) {
+    return one.data == entry.data && contains(one.heard_by, station);
+  };
+  const auto frame = std::ranges::find(readings.pending, entry.data, &Frame::data);
+  if (std::ranges::none_of(readings.pending, was_heard) && std::ranges::none_of(readings.passed, was_heard) &&
+      std::ranges::none_of(readings.skipped, was_heard)) {
+    fail("reading-not-heard", "that it had not heard");
+  } else if (frame == readings.pending.end()) {
+    fail("reading-repeated", "that was no newer than the one before it");
+  }
+  if (frame == readings.pending.end()) return;
+  figures.slowest = std::max(figures.slowest, at - frame->queued);
+  for (Frame& one : std::ranges::subrange(readings.pending.begin(), frame)) {
+    one.has_twin = has_twin(readings, stream, one);
+    if (!one.judged) readings.skipped.push_back(one);
+  }
+  readings.passed.push_back(*frame);
+  if (readings.passed.size() > kMostPassed) readings.passed.pop_front();
+  readings.pending.erase(readings.pending.begin(), frame + 1);
+  readings.overflowed &= !readings.pending.empty();
+}
+
+bool Gateways::has_twin(const Readings& readings, StreamId stream, const Frame& frame) const {
+  const std::ptrdiff_t lately = context_->vehicle.mapping_of(stream)->counter.empty() ? kMostPassed : 2;
+  return std::ranges::count(readings.passed | std::views::reverse | std::views::take(lately), frame.data,
+                            &Frame::data) != 0;
+}
+
+void Gateways::judge_readings(Segment& segment, bool at_end) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const Nanos told = told_until(segment, at_end);
+  for (auto& [stream, readings] : segment.readings) {
+    // The standby may wait for the end of a device's haste, and for the reader's count of that.
+    const Nanos until =
+        told - 2 * vehicle.deadline(vehicle.streams[stream]) - gap_of(vehicle.streams[stream]);
+    for (; !readings.skipped.empty(); readings.skipped.pop_front()) {
+      if (readings.skipped.front().at < until) {
+        judge_loss(segment, stream, readings.skipped.front());
+      } else if (tells_ && readings.skipped.size() <= kMostPending) {
+        break;
+      }
+    }
+    // Those wait their turn for as long as readings are delivered.
+    if (readings.delivered_at >= until || !readings.skipped.empty()) continue;
+    for (Frame& frame : readings.pending) {
+      if (frame.at >= until) break;
+      if (!std::exchange(frame.judged, true)) judge_loss(segment, stream, frame);
+    }
+    if (readings.pending.empty()) readings.gaps.clear();
+  }
+}
+
+void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  Readings& readings = segment.readings[stream];
+  const auto fail = [&](std::string_view why) {
+    blame(segment, Promise::no_silent_failure, "reading-lost", frame.at,
+          fmt::format("the frame of {} at {} was not delivered, {}", vehicle.streams[stream].name,
+                      millis(frame.at), why));
+  };
+  bool is_witnessed = false;
+  for (NodeId station = 0; const Gateway& gateway : segment.gateways)
+    is_witnessed |= contains(frame.witnesses, station++) && gateway.member_since < frame.at && !gateway.going;
+  if (!is_witnessed) return;
+
+  const bool is_twin = std::exchange(readings.last_lost, frame.data) == frame.data || frame.has_twin ||
+                       has_twin(readings, stream, frame);
+  const Nanos since = (is_twin ? std::min(frame.at, readings.emptied_at) : frame.at) -
+                      4 * vehicle.hardware.deadline_recovery();
+  const bool has_crashed = segment.crashed_at >= since;
+  if (frame.sent && is_calm(segment, since) && !segment.errors.since(since) && readings.too_fast_at < since &&
+      !(has_crashed && (is_twin || readings.no_room_at >= since)))
+    return fail("though the device kept its pace and a gateway was at work");
+  if (is_twin) return;
+  while (!readings.gaps.empty() &&
+         (readings.gaps.front().first < frame.at || readings.gaps.front().second == 0))
+    readings.gaps.pop_front();
+  readings.gaps.empty() ? fail("and no gap was told") : void(--readings.gaps.front().second);
 }
 
 }  // namespace kestrel::verify

@@ -62,6 +62,7 @@ bool Reading::advance(Nanos to) {
     if (stop == next_sweep_) {
       deliveries_->sweep();
       submits_.sweep();
+      gateways_.sweep();
       // A stretch with no lines at all needs no sweeps.
       next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
     } else if (stop < std::min(situation.next_change(), membership_.next_due())) {
@@ -198,6 +199,7 @@ void Reading::end_part(Nanos at) {
   if (part == context_.parts.end()) return;
   if (part->second.finished) {
     submits_.end_part();
+    gateways_.on_end();
     context_.situation.end_part();
   }
   deliveries_->end_part(part->second.finished);
@@ -242,6 +244,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   Situation& situation = context_.situation;
   if (!verdict.finished) verdict.end.at = verdict.end.submits_end = end;
   membership_.time_overdue_removals();
+  if (verdict.finished) gateways_.on_end();
   situation.end();
   submits_.finish(verdict.finished);
   deliveries_->finish(log);

@@ -71,7 +71,7 @@ class Reading {
   Leavers leavers_{context_, submits_};
   Refill refill_{context_};
   SureSyncs syncs_{context_.vehicle.computers()};
-  Gateways gateways_{context_};
+  Gateways gateways_{context_, keeps_log_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;
 };

@@ -1,5 +1,7 @@
 #include "verify/summary.hpp"
 
+#include "vehicle/segment_report.hpp"
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -113,6 +115,9 @@ Json crossings_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
                        {"offered", figures.offered},
                        {"crossed", figures.crossed},
                        {"worst_us", micros(figures.slowest)}});
+    if (!mapping.command) streams.back()["in_gaps"] = figures.in_gaps;
+    for (std::size_t fate = 0; mapping.command && fate < figures.fates.size(); ++fate)
+      streams.back()[vehicle::kFateNames[fate]] = figures.fates[fate];
   }
   return streams;
 }
@@ -122,15 +127,27 @@ std::string crossings_text(const vehicle::Vehicle& vehicle, const Verdict& verdi
   for (const vehicle::Segment& segment : vehicle.segments) {
     Crossings readings;
     Crossings commands;
+    std::uint64_t dropped = 0;
+    std::uint64_t uncertain = 0;
     for (const vehicle::Mapping& mapping : segment.mappings) {
       const Crossings& one = verdict.crossings.at(mapping.stream);
       Crossings& sum = mapping.command ? commands : readings;
-      sum = {sum.offered + one.offered, sum.crossed + one.crossed, std::max(sum.slowest, one.slowest)};
+      sum = {sum.offered + one.offered,
+             sum.crossed + one.crossed,
+             std::max(sum.slowest, one.slowest),
+             {},
+             sum.in_gaps + one.in_gaps};
+      dropped += one.fates[static_cast<std::size_t>(vehicle::Fate::dropped)];
+      uncertain += one.fates[static_cast<std::size_t>(vehicle::Fate::uncertain)];
     }
     text += fmt::format("  segment   {}: {} readings sent and {} delivered, the slowest in {}\n",
                         segment.name, readings.offered, readings.crossed, millis(readings.slowest));
     text += fmt::format("            {} commands delivered and {} written, the slowest in {}\n",
                         commands.offered, commands.crossed, millis(commands.slowest));
+    if (readings.in_gaps + dropped + uncertain == 0) continue;
+    text += fmt::format(
+        "            programs were told of {} readings in gaps, and {} commands dropped and {} uncertain\n",
+        readings.in_gaps, dropped, uncertain);
   }
   return text;
 }
@@ -222,7 +239,8 @@ std::vector<std::string> silent_streams(const vehicle::Vehicle& vehicle, const V
   std::vector<std::string> names;
   for (std::size_t index = 0; const StreamLatency& seen : verdict.streams) {
     const vehicle::Stream& stream = vehicle.streams[index++];
-    if (!seen.submitted && !stream.retired && contains(programs, stream.sender)) names.push_back(stream.name);
+    if (!seen.submitted && !stream.retired && !stream.is_report && contains(programs, stream.sender))
+      names.push_back(stream.name);
   }
   return names;
 }

@@ -107,8 +107,10 @@ struct Crossings {
   std::uint64_t offered = 0;  // frames that the device sent, or commands that were delivered
   std::uint64_t crossed = 0;  // readings that were delivered, or frames that a gateway sent
   Nanos slowest{};  // from the device's queue to the first delivery, or from there to the frame's end
+  std::array<std::uint64_t, 3> fates{};  // of commands, by vehicle::Fate
+  std::uint64_t in_gaps = 0;             // readings, as told to programs
 
-  KESTREL_SAVED(offered, crossed, slowest);
+  KESTREL_SAVED(offered, crossed, slowest, fates, in_gaps);
 };
 
 // Where the last part of a resumed run began, and the Tally's counts until then.

@@ -17,6 +17,7 @@ struct Rig final : Board, protocol::Stack, node::Application {
   void fly() {
     vehicle::Vehicle vehicle;
     vehicle.streams.push_back({.name = "table", .bytes = 254, .offset = {}, .min_gap = {}});
+    add_to(vehicle);
     std::vector<std::byte> memory(2048);
     protocol::core::Arena arena(memory);
     const Boot boot{.now = kAhead};
@@ -93,9 +94,20 @@ struct Rig final : Board, protocol::Stack, node::Application {
 
   void on_excluded() override { host->submit(0, std::vector<std::uint8_t>(254)); }
   void on_left() override { notes += "left "; }
+  void on_deliver(node::Position position, const node::Entry& /*message*/) override {
+    notes += "deliver" + std::to_string(position) + " ";
+  }
+  void on_command(StreamId /*stream*/, node::Position position, node::Fate fate) override {
+    notes +=
+        std::string(vehicle::kFateNames.at(static_cast<std::size_t>(fate))) + std::to_string(position) + " ";
+  }
+  void on_gap(StreamId stream, std::uint32_t count) override {
+    notes += "gap" + std::to_string(stream) + "=" + std::to_string(count) + " ";
+  }
 
   node::Host* host = nullptr;
   protocol::Listener* listener = nullptr;
+  std::function<void(vehicle::Vehicle&)> add_to = [](vehicle::Vehicle& /*vehicle*/) {};
   std::function<void()> begin = [] {};
   std::function<void()> on_stack_timer = [] {};
   std::function<void()> on_fired = [] {};
@@ -112,6 +124,39 @@ struct Rig final : Board, protocol::Stack, node::Application {
   std::vector<Nanos> fired;
   std::string notes;
 };
+
+TEST(Runner, TheGatewaysReportsBecomeFatesAndGaps) {
+  using Report = vehicle::SegmentReport;
+  constexpr StreamId kCommand = 1;
+  constexpr StreamId kReading = 2;
+  constexpr StreamId kReport = 3;
+  Rig rig;
+  rig.add_to = [](vehicle::Vehicle& vehicle) {
+    vehicle.classes = {{"control", 10ms}};
+    for (const NodeId sender : {0, 1, 1})
+      vehicle.streams.push_back(
+          {.name = {}, .sender = sender, .bytes = 8, .period = 50ms, .offset = {}, .min_gap = {}});
+    vehicle.streams[kReport].is_report = true;
+    vehicle.segments = {{.name = "wheels",
+                         .gateways = {1},
+                         .mappings = {{.stream = kCommand, .command = true}, {.stream = kReading}},
+                         .reports = kReport}};
+  };
+  rig.begin = [&] { rig.wake_at(1ms); };
+  rig.on_stack_timer = [&] {
+    const auto entries = std::to_array<protocol::Entry>(
+        {protocol::Entry::view(0b11),
+         {{}, kCommand, 8},
+         {{}, kCommand, 8},
+         {Report{.kind = Report::Kind::written, .through = 1}.bytes(), kReport, 8},
+         {Report{.kind = Report::Kind::gap, .lane = 1, .count = 7}.bytes(), kReport, 8},
+         protocol::Entry::view(0b01),
+         {{}, kCommand, 8}});
+    rig.listener->on_deliver(0, entries);
+  };
+  rig.fly();
+  EXPECT_EQ(rig.notes, "deliver1 deliver2 written1 gap2=7 uncertain2 deliver6 dropped6 ");
+}
 
 TEST(Runner, ATimerShowsItsOwnTimeUnlessItIsLate) {
   for (const auto& [lateness, shown] : {std::pair<Nanos, Nanos>{2us, 5ms}, {1ms, 6ms}}) {

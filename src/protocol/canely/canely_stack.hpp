@@ -38,8 +38,6 @@ class CanelyStack : public Stack {
   void stop(Nanos now) final;
   [[nodiscard]] Status status() const final;
   [[nodiscard]] NodeSet elders() const final { return membership_.elders(); }
-  // It cannot tell, so a standby goes by time alone.
-  [[nodiscard]] Nanos room_for(StreamId /*stream*/) const final { return kNever; }
 
  protected:
   ~CanelyStack() = default;

@@ -19,6 +19,7 @@ node = [
 """
 SPEED = 'name = "speed", sender = "wheel", class = "control", bytes = 8, can_id = 0x181, '
 TORQUE = 'name = "torque", sender = "fc-a", class = "control", bytes = 8, can_id = 0x201, to = "wheel", '
+ONCE = TORQUE + 'if_uncertain = "drop", '
 STEPS = TORQUE.replace("bytes = 8", "bytes = 0")
 
 
@@ -74,3 +75,29 @@ def set_points(history):
     """The number of each that the wheel got."""
     number = {line["data"]: line["n"] for line in history if line["ev"] == "submit"}
     return [number[one] for one in data(frames(history, "201", "wheel"))]
+
+
+def reports(history, node="fc-b"):
+    return [line["report"] for line in history if "report" in line and line["node"] == node]
+
+
+def fates(history, stream="torque", node="fc-b"):
+    """Of each command, as the gateways have told them."""
+    told = [report for report in reports(history, node) if "through" in report]
+    return [
+        next("uncertain" if "takes" in one else one["kind"] for one in told if one["through"] >= line["pos"])
+        for line in delivered(history, stream, node)
+    ]
+
+
+def in_gaps(history):
+    return sum(report.get("count", 0) for report in reports(history) if report["kind"] == "gap")
+
+
+def assert_once_unless_uncertain(history, most=2):
+    """No command is lost or doubled untold, and those that are written keep their order."""
+    got, told = set_points(history), fates(history)
+    assert [n for n in got if told[n] != "uncertain"] == [
+        n for n, fate in enumerate(told) if fate == "written"
+    ]
+    assert max(map(got.count, got)) <= most

@@ -1,8 +1,22 @@
 """What comes while a gateway stalls, fails or returns still crosses, once and in order."""
 
 import pytest
-from known import known_breach
-from pair import NODES, SPEED, STEPS, TORQUE, assert_all_crossed, data, delivered, fault, frames, set_points
+from pair import (
+    NODES,
+    ONCE,
+    SPEED,
+    STEPS,
+    TORQUE,
+    assert_all_crossed,
+    assert_once_unless_uncertain,
+    data,
+    delivered,
+    fates,
+    fault,
+    frames,
+    in_gaps,
+    set_points,
+)
 
 PATIENT = NODES.replace("control = 10", "control = 100")
 
@@ -24,7 +38,10 @@ def test_every_frame_of_a_gateways_absence_crosses(fly, kind):
 
 def test_a_gateway_does_not_stay_behind_a_device_that_leaves_it_no_room(fly):
     history = fly(SPEED + "min_gap_ms = 1", fault("pause", "gw-a", 104, for_ms=4), duration_s=0.8)
-    sent, submits = frames(history, "181"), [line for line in history if line["ev"] == "submit"]
+    sent, submits = frames(history, "181"), [
+        line for line in history if (line["ev"], line.get("stream")) == ("submit", "speed")
+    ]
+    assert in_gaps(history) == len(sent) - len(submits)
     assert 1 <= len(sent) - len(submits) <= 4 and data(submits[:550]) == data(sent[:550])
     assert submits[-1]["data"] == sent[-1]["data"] and submits[-1]["t"] < sent[-1]["t"] + 1100
 
@@ -70,9 +87,14 @@ def test_a_standby_that_missed_a_command_inherits_the_later_ones(fly):
 
 def test_a_standby_that_missed_a_reading_repeats_no_command_of_that_time(fly):
     deaf = fault("link_down", "gw-b", 94, segment="wheels", for_ms=7)
-    streams = f"{TORQUE}period_ms = 2}}, {{{SPEED}period_ms = 2"
-    got = set_points(fly(streams, deaf, fault("crash", "gw-a", 100), duration_s=0.2))
+    streams = f"{ONCE}period_ms = 2}}, {{{SPEED}period_ms = 2"
+    history = fly(streams, deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+    got = set_points(history)
     assert got == sorted(set(got)) and len(got) >= 98
+    assert_once_unless_uncertain(history, most=1)
+    history = fly(streams.replace(ONCE, TORQUE), deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+    assert set(set_points(history)) == set(range(100))
+    assert_once_unless_uncertain(history)
 
 
 def test_a_set_point_that_shares_an_identifier_costs_no_command(fly):
@@ -97,17 +119,17 @@ def test_the_checker_sees_a_frame_of_a_stall_dropped(fly, checks_failed_by):
     assert checks_failed_by(history) == {"reading-lost"}
 
 
-@pytest.mark.known_failure("nothing can stop a stalled gateway's controller", "agreement/command-repeated")
 def test_a_command_in_a_stalled_controller_that_is_off_the_segment_acts_once(fly):
-    faults = fault("link_down", "gw-a", 95, segment="wheels", for_ms=45), fault("pause", "gw-a", 105)
-    history = fly(TORQUE + "period_ms = 50, offset_ms = 1", *faults, duration_s=0.2, judged=False)
-    with known_breach():
-        assert set_points(history) == [0, 1, 2, 3]
+    faults = fault("link_down", "gw-a", 95, segment="wheels", for_ms=45), fault("pause", "gw-a", 107)
+    assert set_points(fly(ONCE + "period_ms = 50, offset_ms = 1", *faults, duration_s=0.2)) == [0, 1, 2, 3]
+    history = fly(TORQUE + "period_ms = 50, offset_ms = 1", *faults, duration_s=0.2)
+    assert set_points(history) == [0, 1, 2, 2, 3] and fates(history)[2] == "uncertain"
 
 
 def test_the_checker_sees_an_heir_write_a_command_that_it_had_missed(fly, checks_failed_by):
-    history = fly(TORQUE + "period_ms = 50, offset_ms = 45", fault("crash", "gw-a", 100), duration_s=0.14)
+    history = fly(TORQUE + "period_ms = 50, offset_ms = 42", fault("crash", "gw-a", 100), duration_s=0.14)
     last = [line for line in history if line["ev"] == "frame"][-1]
+    assert last["sent_by"] == ["gw-a"]
     last["heard_by"].remove("gw-b")
     history.append(last | {"t": round(views(history)[-1] * 1000) + 600, "sent_by": ["gw-b"]})
     assert checks_failed_by(history) == {"command-repeated"}

@@ -1,7 +1,5 @@
 """A standby takes over from a gateway that has lost only its segment."""
 
-import pytest
-from known import known_breach
 from pair import (
     NODES,
     PAIR,
@@ -12,6 +10,7 @@ from pair import (
     delivered,
     fault,
     frames,
+    in_gaps,
     scenario,
     set_points,
 )
@@ -110,17 +109,13 @@ def test_the_checker_sees_a_standby_that_does_not_claim(fly, checks_failed_by):
     assert checks_failed_by(history) == {"reading-lost"}
 
 
-@pytest.mark.known_failure("a standby can claim a segment only with a reading")
 def test_a_standby_relieves_the_gateway_of_devices_that_send_nothing(fly):
     history = fly(TORQUE + "period_ms = 10", cut("gw-a", 100), duration_s=1)
-    with known_breach():
-        assert set_points(history)[-1] == 99
+    assert set_points(history) == list(range(100))
 
 
-@pytest.mark.known_failure(
-    "a newer reading is delivered before the standby may claim the one that was missed"
-)
-def test_a_frame_that_only_the_standby_hears_in_a_short_cut_is_passed_on(fly):
+def test_a_frame_that_only_the_standby_hears_in_a_short_cut_is_told(fly):
     history = fly(BOTH, cut("gw-a", 105, for_ms=5), duration_s=0.2)
-    with known_breach():
-        assert data(delivered(history, "speed")) == data(frames(history, "181"))
+    heard_by_both = [line for line in frames(history, "181") if "gw-a" in line["heard_by"]]
+    assert data(delivered(history, "speed")) == data(heard_by_both)
+    assert in_gaps(history) == len(frames(history, "181")) - len(heard_by_both) == 1

@@ -1,9 +1,11 @@
-"""The checker catches each breach of a gateway's rules. Each test doctors one true history."""
+"""The checker catches each breach of what the gateways promise. Each test doctors one true history."""
 
 import json
 
 import pytest
-from pair import PAIR, scenario
+from pair import ONCE, PAIR, TORQUE, delivered, fates, fault, frames, scenario
+
+KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
 
 
 @pytest.fixture(scope="module")
@@ -81,14 +83,41 @@ def newest_reading_dropped_at_the_takeover(history):
     history.append(angle | {"t": 304_000, "frame": "18FF0001#000000000000", "heard_by": ["gw-b"]})
 
 
-def standby_submits_early(history):
-    first(history, ev="submit", node="gw-b", stream="wheel.speed")["t"] = reading(history, 303_000)["t"] + 5
+def both_pass_a_reading_on(history):
+    submit = first(history, ev="submit", node="gw-b", stream="wheel.speed")
+    resubmit(history, submit, reading(history, 293_000)["frame"][4:].lower())
 
 
 def no_least_gap(history):
     frame = reading(history)
     first(history, frame["t"] - 1, ev="submit", stream="wheel.speed")["t"] -= 3000
     frame["t"] -= 3000
+
+
+def retell(history, kind, told):
+    """Gives the first report of that kind after the start another, in its low three bits."""
+    report = next(
+        line for line in history if line["t"] > 50_000 and line.get("report", {}).get("kind") == kind
+    )
+    word = int.from_bytes(bytes.fromhex(report["data"]), "little") & ~7 | KINDS.index(told)
+    resubmit(history, dict(report), word.to_bytes(8, "little").hex())
+
+
+def gap_untold(history):
+    retell(history, "gap", "backlog")
+
+
+def written_told_dropped(history):
+    retell(history, "written", "dropped")
+
+
+def uncertain_without_cause(history):
+    retell(history, "written", "uncertain")
+
+
+def last_fates_untold(history):
+    last = [line for line in history if line.get("report", {}).get("kind") == "written"][-1]
+    resubmit(history, dict(last), "03" + last["data"][2:])
 
 
 def changed_command(history):
@@ -121,7 +150,7 @@ def no_repeat_at_the_takeover(history):
     history.remove(command(history, first(history, 303_000, ev="view")["t"]))
 
 
-def command_after_its_timeout(history):
+def old_command_again(history):
     starved = first(history, 100_000, ev="deliver", node="fc-c", stream="fc-b.switch")
     history.append(command(history, frame="100#") | {"t": 349_000, "frame": "100#" + starved["data"].upper()})
 
@@ -132,19 +161,23 @@ def command_after_its_timeout(history):
         (nothing, None),
         (changed_reading, "agreement/reading-not-heard"),
         (reading_of_a_deaf_gateway, "agreement/reading-not-heard"),
-        (stale_reading_of_a_babbler, "agreement/reading-not-heard"),
+        (stale_reading_of_a_babbler, "no_silent_failure/reading-lost"),
         (retransmission_in_spite_of_a_counter, "agreement/reading-repeated"),
         (delivered_reading_again_at_the_takeover, "agreement/reading-repeated"),
-        (standby_submits_early, "agreement/reading-from-standby"),
+        (both_pass_a_reading_on, "agreement/reading-repeated"),
         (no_least_gap, "agreement/reading-too-soon"),
         (ignored_reading, "no_silent_failure/reading-lost"),
         (newest_reading_dropped_at_the_takeover, "no_silent_failure/reading-lost"),
+        (gap_untold, "no_silent_failure/reading-lost"),
+        (written_told_dropped, "agreement/command-not-due"),
+        (uncertain_without_cause, "no_silent_failure/command-lost"),
+        (last_fates_untold, "no_silent_failure/command-untold"),
         (changed_command, "agreement/command-not-due"),
-        (standby_writes_too, "agreement/command-not-due"),
+        (standby_writes_too, "agreement/command-repeated"),
         (late_command_written, "agreement/command-not-due"),
-        (command_after_its_timeout, "agreement/command-not-due"),
+        (old_command_again, "agreement/command-repeated"),
         (command_twice, "agreement/command-repeated"),
-        (swapped_commands, "order/command-skipped"),
+        (swapped_commands, "order/command-order"),
         (unwritten_command, "no_silent_failure/command-lost"),
         (no_repeat_at_the_takeover, "no_silent_failure/command-lost"),
     ],
@@ -162,3 +195,53 @@ def test_the_checker_catches(kestrel, true_history, tmp_path, doctor, check):
         f"{name}/{breach['check']}" for name, promise in promises.items() for breach in promise["first"]
     }
     assert check in failed if check else not failed
+
+
+DEAD = 'kind = "bus_down", segment = "wheels", at_ms = 50, for_ms = 300'
+RARE = "period_ms = 900, offset_ms = 60"
+
+
+def write_of(history, at_us):
+    (command,) = delivered(history, "torque")
+    frame = "201#" + command["data"].upper()
+    return {
+        "ev": "frame",
+        "t": at_us,
+        "segment": "wheels",
+        "frame": frame,
+        "sent_by": ["gw-b"],
+        "heard_by": ["wheel"],
+    }
+
+
+def test_the_checker_catches_a_dropped_command_that_is_told_written(fly, checks_failed_by):
+    history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
+    retell(history, "dropped", "written")
+    assert checks_failed_by(history) == {"command-lost"}
+
+
+def test_the_checker_catches_a_command_after_its_timeout_though_it_is_uncertain(fly, checks_failed_by):
+    history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
+    retell(history, "dropped", "uncertain")
+    assert checks_failed_by([*history, write_of(history, 150_000)], status=0) == set()
+    assert checks_failed_by([*history, write_of(history, 360_000)]) == {"command-not-due"}
+
+
+def test_the_checker_catches_a_command_that_is_dropped_on_a_free_segment(fly, checks_failed_by):
+    history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
+    assert checks_failed_by([line for line in history if line["ev"] != "fault"]) == {"command-lost"}
+
+
+@pytest.mark.parametrize("stream", [TORQUE, ONCE], ids=["write", "drop"])
+def test_the_checker_catches_a_double_after_one_crash_though_it_is_uncertain(fly, checks_failed_by, stream):
+    history = fly(stream + RARE, fault("crash", "gw-a", 63.5), duration_s=0.2)
+    assert fates(history) == ["uncertain"]
+    assert checks_failed_by([*history, write_of(history, 80_000), write_of(history, 81_000)]) == {
+        "command-repeated"
+    }
+
+
+def test_the_checker_catches_a_loss_after_one_crash_though_it_is_uncertain(fly, checks_failed_by):
+    history = fly(TORQUE + RARE, fault("crash", "gw-a", 63.5), duration_s=0.2)
+    assert fates(history) == ["uncertain"] and len(frames(history, "201")) == 1
+    assert checks_failed_by([line for line in history if line["ev"] != "frame"]) == {"command-lost"}

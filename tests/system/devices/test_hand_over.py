@@ -4,13 +4,14 @@ import re
 from pathlib import Path
 
 import pytest
-from known import known_breach
 from pair import (
     NODES,
+    ONCE,
     SPEED,
     STEPS,
     TORQUE,
     assert_all_crossed,
+    assert_once_unless_uncertain,
     data,
     delivered,
     fault,
@@ -80,12 +81,13 @@ def test_a_reading_that_waits_as_the_first_gateway_returns_is_delivered(fly):
 
 @pytest.mark.parametrize("stall_ms", [6, 8, 10])
 def test_a_standby_that_stalls_at_the_takeover_repeats_nothing(fly, stall_ms):
-    took_over = 0
+    # The longest stall must not overflow its queue, though the other gateway's snapshot falls in it.
+    nodes, took_over = "hardware = {rx_queue = 80}" + NODES, 0
     for at in range(101, 125, 2):
         faults = fault("crash", "gw-a", at, restart_after_ms=1), fault(
             "pause", "gw-b", at - 3, for_ms=stall_ms
         )
-        history = fly(SPEED + "period_ms = 2, offset_ms = 0", *faults, duration_s=0.2)
+        history = fly(SPEED + "period_ms = 2, offset_ms = 0", *faults, duration_s=0.2, nodes=nodes)
         sent, got = data(frames(history, "181")), delivered(history, "speed")
         places = [sent.index(one) for one in data(got)]
         assert places == sorted(set(places))
@@ -321,14 +323,14 @@ def test_an_heir_does_not_repeat_what_a_stalled_controller_writes_after_all(fly)
     streams = f"{TORQUE}period_ms = 50, offset_ms = 1}}, {{{set_point}, repeat = true"
     for length in range(20, 50, 5):
         stuck = f'kind = "bus_down", segment = "wheels", stuck = "dominant", at_ms = 100, for_ms = {length}'
-        history = fly(streams, stuck, fault("pause", "gw-a", 105, for_ms=100), duration_s=0.2, nodes=SLOW)
+        history = fly(streams, stuck, fault("pause", "gw-a", 107, for_ms=100), duration_s=0.2, nodes=SLOW)
         assert set_points(history) == [0, 1, 2, 3] and "gw-a" in frames(history, "201")[2]["sent_by"]
 
 
 def test_the_checker_sees_an_heir_lose_a_command(fly, checks_failed_by):
     history = fly(TORQUE + "period_ms = 2", fault("crash", "gw-a", 100), duration_s=0.2)
     history.remove(next(line for line in history if line.get("sent_by") == ["gw-b"]))
-    assert checks_failed_by(history) == {"command-skipped"}
+    assert checks_failed_by(history) == {"command-lost"}
 
 
 def test_a_deaf_standby_passes_on_no_old_reading(fly):
@@ -352,25 +354,26 @@ def test_the_checker_sees_such_a_step_taken_twice(fly, checks_failed_by):
 def test_a_standby_that_has_lost_its_segment_does_not_write_old_commands_again(fly):
     for back in range(96, 140, 4):
         deaf = fault("link_down", "gw-b", 50, segment="wheels", for_ms=back - 50)
-        got = set_points(fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2))
+        got = set_points(fly(ONCE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2))
         assert got == sorted(set(got)) and got[-1] == 99
+        history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+        assert set(set_points(history)) == set(range(100)) and len(set_points(history)) <= 103
+        assert_once_unless_uncertain(history)
 
 
 def test_the_checker_sees_an_heir_write_a_command_that_it_had_heard(fly, checks_failed_by):
     history = fly(TORQUE + "period_ms = 50, offset_ms = 45", fault("crash", "gw-a", 100), duration_s=0.14)
     history.append(frames(history, "201")[-1] | {"t": 125_000, "sent_by": ["gw-b"], "heard_by": ["wheel"]})
-    assert checks_failed_by(history) == {"command-not-due"}
+    assert checks_failed_by(history) == {"command-repeated"}
 
 
-@pytest.mark.known_failure(
-    "a standby cannot tell a command that it missed from one that was not written",
-    "agreement/command-repeated",
-)
-def test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once(fly):
+def test_a_command_that_the_standby_missed_just_before_a_takeover_acts_once_or_is_uncertain(fly):
     deaf = fault("link_down", "gw-b", 97, segment="wheels", for_ms=4)
-    history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2, judged=False)
-    with known_breach():
-        assert set_points(history) == list(range(100))
+    history = fly(ONCE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+    assert_once_unless_uncertain(history, most=1)
+    history = fly(TORQUE + "period_ms = 2", deaf, fault("crash", "gw-a", 100), duration_s=0.2)
+    assert set(set_points(history)) == set(range(100)) and len(set_points(history)) > 100
+    assert_once_unless_uncertain(history)
 
 
 def test_the_checker_sees_a_leaver_that_stays_for_its_readings(fly, checks_failed_by):

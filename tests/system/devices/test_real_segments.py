@@ -82,7 +82,8 @@ def test_a_real_device_is_heard_and_commanded(binary, kestrel, history_of, tmp_p
     assert not (out / "refused").exists()
 
     for case, failures in ("simulated", 0), ("nodes", 2):
-        assert json.loads(kestrel("check", out / case, "--json").stdout)["violations"] == 0
+        checked = json.loads(kestrel("check", out / case, "--json").stdout)
+        assert checked["violations"] == 0 and checked["crossings"][1]["written"] > 15
         history, log = history_of(out / case), (out / f"{case}.log").read_text().lower()
         readings = steps_through(re.findall(r"181#(\w+)", log), data(delivered(history, "speed", "obc")))
         commands = steps_through(data(delivered(history, "torque", "obc")), re.findall(r"201#(\w+)", log))

@@ -6,6 +6,7 @@ import pytest
 from known import known_breach
 from pair import (
     NODES,
+    ONCE,
     PAIR,
     SPEED,
     STEPS,
@@ -65,35 +66,31 @@ def test_a_retransmission_that_only_the_standby_hears_twice_is_passed_on_once(fl
     assert any("via" in line for line in history) == crashes
 
 
-def test_an_equal_frame_that_the_active_gateway_missed_causes_no_claim(fly):
+def test_an_equal_frame_that_the_active_gateway_missed_is_passed_on_once(fly):
     for missed in 102, 104, 106:
         stream = f"{PULSES}period_ms = 4, offset_ms = {missed % 4}"
         history = fly(stream, cut("gw-a", missed - 1, for_ms=2), fault("crash", "wheel", 120), duration_s=0.3)
         assert any(line["heard_by"] == ["gw-b"] for line in frames(history, "181"))
-        assert not any("via" in line for line in history)
+        assert_all_crossed(history)
 
 
-@pytest.mark.known_failure(
-    "a standby takes a surplus that has lasted for 500 ms for a frame that was skipped"
-)
 def test_equal_frames_that_outpace_a_delivery_are_counted_at_a_late_takeover(fly):
     lost = []
     for step in range(3):
         crash = fault("crash", "gw-a", 1500 + 0.4 * step)
         history = fly(PULSES + "period_ms = 0.25", crash, duration_s=1.8, nodes=PATIENT)
         lost.append(len(frames(history, "181")) - len(delivered(history, "speed")))
-    with known_breach():
-        assert not any(lost)
+    assert not any(lost)
 
 
 @pytest.mark.parametrize("deadline", [30, 100, 300])
-def test_a_slow_claim_keeps_every_reading(fly, deadline):
+def test_a_hand_over_in_a_slow_class_keeps_every_reading(fly, deadline):
     own = 'name = "own", sender = "gw-a", class = "control", bytes = 1, period_ms = 500'
     nodes = NODES.replace("control = 10", f"control = {deadline}")
     history = fly(
         f"{SPEED}period_ms = 1, min_gap_ms = 0.7}}, {{{own}", cut("gw-a", 100), duration_s=1.5, nodes=nodes
     )
-    assert next(line["t"] for line in delivered(history, "speed") if "via" in line) > 135_000
+    assert next(line["t"] for line in delivered(history, "speed") if "via" in line) < 135_000
     assert_all_crossed(history)
 
 
@@ -137,7 +134,7 @@ def test_a_leaver_that_is_claimed_from_costs_no_command(fly, period):
 def test_a_step_that_the_standby_missed_does_not_stand_for_the_next(fly, readings, period):
     streams = f"{STEPS}period_ms = {period}, offset_ms = {100 % period}{readings}"
     for after in 5, 10, 15:
-        faults = cut("gw-b", 95, for_ms=10), fault("crash", "gw-a", 100 + period + after)
+        faults = cut("gw-b", 98, for_ms=10), fault("crash", "gw-a", 100 + period + after)
         history = fly(streams, *faults, duration_s=0.3)
         assert any(
             line["heard_by"] == ["wheel"] and line["sent_by"] == ["gw-a"] for line in frames(history, "201")
@@ -157,11 +154,11 @@ def test_the_commands_of_a_babble_are_inherited(fly, period):
 def test_steps_that_a_returning_link_makes_up_are_counted_at_the_claim(fly):
     nodes, streams, shared = NODES.replace("1_000_000", "125_000"), f"{SPEED}period_ms = 10, offset_ms = 5", 0
     for step in range(16):
-        away = cut("gw-a", 100, for_ms=25 + step / 4)
+        away = cut("gw-a", 100, for_ms=10 + step / 2)
         history = fly(f"{streams}}}, {{{STEPS}period_ms = 3", away, duration_s=0.2, nodes=nodes)
         written = frames(history, "201", "wheel")
         assert len(written) == len(delivered(history, "torque"))
-        shared += len({line["sent_by"][0] for line in written if line["t"] > 120_000}) == 2
+        shared += len({line["sent_by"][0] for line in written if line["t"] > 105_000}) == 2
     assert shared
 
 
@@ -180,7 +177,8 @@ def test_a_gateway_on_a_stock_adapter_is_not_claimed_from_after_a_jam(fly, deadl
 
 @pytest.mark.parametrize("kind", ["leave", "crash"])
 def test_a_mended_cut_doubles_no_command_although_the_active_gateway_goes(fly, kind):
-    streams = f"{SPEED}period_ms = 10, offset_ms = 1}}, {{{TORQUE.replace('wheel', 'valve')}period_ms = 5"
+    command = (TORQUE if kind == "leave" else ONCE).replace("wheel", "valve")
+    streams = f"{SPEED}period_ms = 10, offset_ms = 1}}, {{{command}period_ms = 5"
     split = 'kind = "split", segment = "wheels", side = ["gw-a", "valve"], at_ms = 100, for_ms = 25'
     for at in range(103, 125, 4):
         history = fly(streams, split, fault(kind, "gw-a", at), duration_s=0.25, nodes=WITH_VALVE)
@@ -200,16 +198,12 @@ def fly_beside_a_burst(fly, reading, **more):
 
 
 def test_the_checker_demands_no_claim_while_a_third_node_fills_the_bus(fly):
-    assert fly_beside_a_burst(fly, "slow") > 600_000
+    assert fly_beside_a_burst(fly, "slow") > 500_000
 
 
-@pytest.mark.known_failure(
-    "only an idle bus shows that a gateway has no reading", "no_silent_failure/reading-lost"
-)
 def test_a_burst_of_a_slower_class_does_not_put_a_claim_off(fly):
-    claimed_at = fly_beside_a_burst(fly, "control", judged=False)
-    with known_breach():
-        assert claimed_at < 560_000
+    claimed_at = fly_beside_a_burst(fly, "control")
+    assert claimed_at < 560_000
 
 
 def test_the_checker_demands_no_claim_while_a_reading_waits_behind_a_burst(fly):
@@ -243,11 +237,9 @@ def test_a_standby_takes_over_under_native(kestrel, history_of, tmp_path):
     assert got == sent
 
 
-@pytest.mark.known_failure("native has no membership, so a gateway cannot know that it has been relieved")
 def test_a_gateway_that_returns_under_native_doubles_no_reading(kestrel, history_of, tmp_path):
     got, sent = fly_native(kestrel, history_of, tmp_path, restart_after_ms=300)
-    with known_breach():
-        assert got == sent
+    assert got == sent
 
 
 @pytest.mark.known_failure("the checker believes a gateway that says that it has stalled")

@@ -1,0 +1,54 @@
+// What the two jobs of a gateway share. Freestanding.
+#pragma once
+
+#include "node/application.hpp"
+#include "node/reading_lane.hpp"
+
+namespace kestrel::node {
+
+using vehicle::SegmentReport;
+
+// The newest command of an identifier, if it has `repeat`.
+struct SetPoint {
+  // If another frame overwrites it, one of the two gateways is out of the group and does not know. Only the
+  // other can get a report delivered, so a report comes before a restoration.
+  enum class State : std::uint8_t { in_place, overwritten, reported, to_restore };
+
+  can::Frame frame{};
+  Position position = 0;
+  State state = State::in_place;
+  bool told = false;  // the log has its fate
+};
+
+// What a gateway keeps for each of its segment's mappings.
+struct GatewaySlot {
+  ReadingLane readings;
+  LossCount lost_as_member;   // as of its last delivery
+  Position delivered_at = 0;  // the last reading
+  Nanos lost_since = kNever;
+  Nanos gap_at = kLongAgo;  // its last report of one
+  int under_way = 0;        // its own readings that are neither delivered nor refused
+  Serial next_serial = 0;
+  Serial first_of_membership = 0;
+  std::optional<SetPoint> set_point;
+};
+
+// A report that one of the jobs wants to make, at that time or later.
+struct Wish {
+  SegmentReport report{};
+  Nanos from = kNever;
+};
+
+// How a gateway stands.
+struct Standing {
+  Position seen = 0;        // the last position that it has delivered
+  bool paired = false;      // the other gateway is in the view
+  bool caught_up = true;    // no frame from before its last delivery is still in the controller's queue
+  bool in_group = true;     // the log has moved too lately for it to have been replaced
+  bool sure = true;         // and has since its last stall
+  bool going = false;       // it leaves, or is being switched off
+  bool holds_back = false;  // and only its work as a gateway keeps it, so it begins nothing new
+  bool may_report = true;   // a report would go at once
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,57 @@
+// The frames of one stream that a gateway has given up, and has yet to report. Freestanding.
+//
+// Both gateways may give up the same frames, and one may pass on a frame that the other has given up. So each
+// also adds up the hashes of what it has lost, less what the log has since accounted for. If that comes to
+// nothing, it has nothing to report. If not, it cannot know the overlap, and reports them all.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/core/codec/hash.hpp"
+#include "vehicle/segment_report.hpp"
+
+namespace kestrel::node {
+
+class LossCount {
+ public:
+  [[nodiscard]] std::uint32_t count() const { return std::min(count_, vehicle::SegmentReport::kMostCounted); }
+  [[nodiscard]] std::uint32_t sum() const { return sum_; }
+
+  void add(const can::Bytes& data) { add(1, hash_of(data)); }
+  // Whose bytes it does not have.
+  void add_unknown(std::uint32_t count) { add(count, count * kUnknown); }
+  // The other gateway has passed on a frame that this one does not hold.
+  void on_delivered(const can::Bytes& data) { on_accounted(hash_of(data)); }
+  // The other gateway has reported a gap.
+  void on_accounted(std::uint32_t sum) {
+    accounted_ += sum;
+    if (((sum_ - accounted_) & vehicle::SegmentReport::kLow) == 0) *this = {};
+  }
+  // The two gateways are in step, so what the log has accounted for is nothing that this one will lose.
+  void on_in_step() {
+    if (count_ == 0) *this = {};
+  }
+  void on_submitted() {
+    count_ -= count();
+    sum_ = count_ * kUnknown;
+    accounted_ = 0;
+  }
+
+ private:
+  static constexpr std::uint32_t kUnknown = 0x2545'F491;
+
+  static std::uint32_t hash_of(const can::Bytes& data) {
+    return static_cast<std::uint32_t>(protocol::core::hash(kUnknown, std::bit_cast<std::uint64_t>(data))) | 1;
+  }
+  void add(std::uint32_t count, std::uint32_t sum) {
+    count_ += count;
+    sum_ += sum;
+    on_accounted(0);
+  }
+
+  std::uint32_t count_ = 0;
+  std::uint32_t sum_ = 0;
+  std::uint32_t accounted_ = 0;
+};
+
+}  // namespace kestrel::node
