@@ -59,7 +59,7 @@ void CoreInvariants::check_data(const State& now, const Seen& before, bool exten
   if (received && !contains(computers_, now.node)) return;
   require(data_.check_frame(now.node, *now.event, chain, taken), now.node);
   if (stepped && !received && chain.term_from() == chain.length())
-    require(data_.check_carry(now.node, chain, before.cleared, now.plan), now.node);
+    require(data_.check_carry(now.node, chain, before.cleared), now.node);
 }
 
 void CoreInvariants::note_held(const State& now, Length from) {

@@ -20,7 +20,8 @@ const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
   if (event.kind != received && event.kind != sent && event.kind != send_failed) return nullptr;
   Node& own = nodes_[node];
   const Print print = whole_print(event.view());
-  own.known.add(print);
+  const bool is_data = taken || decode(plan_, event.frame).kind == protocol::core::Kind::data;
+  if (is_data && (taken || !own.known.has(print))) own.known.add(print);
   if (taken) own.taken[chain.length() % kRoom] = {chain.digest(chain.length()), print};
   if (event.kind != sent) return nullptr;
   if (taken && own.sent.has(print)) return "a repeat of any of a node's last 32 frames is void";
@@ -29,13 +30,12 @@ const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
 }
 
 const char* DataInvariants::check_carry(NodeId node, const protocol::core::Chain& chain,
-                                        protocol::core::Length cleared,
-                                        const protocol::core::Plan& plan) const {
+                                        protocol::core::Length cleared) const {
   for (auto length = cleared + 1; length < chain.length(); ++length) {
     const Taken& taken = nodes_[node].taken[length % kRoom];
     if (taken.digest != chain.digest(length)) continue;
     const auto knows = [&](NodeId one) { return nodes_[one].known.has(taken.print); };
-    if (!knows(chain.sender_at(length)) && std::ranges::count_if(plan.computers, knows) < plan.majority())
+    if (!knows(chain.sender_at(length)) && std::ranges::count_if(plan_.computers, knows) < plan_.majority())
       return "a message is carried only if its sender has sent it, or a majority has read it alike";
   }
   return nullptr;

@@ -11,7 +11,7 @@ namespace kestrel::deploy {
 // For one run, of which it must see every node. Each check gives the invariant that is broken, or null.
 class DataInvariants {
  public:
-  explicit DataInvariants(std::size_t nodes) : nodes_(nodes) {}
+  explicit DataInvariants(const protocol::core::Plan& plan) : plan_(plan), nodes_(plan.nodes) {}
 
   // For every event of a computer, and for those about its own frames at any other node.
   // `taken`: the log has just taken the event's frame as data.
@@ -19,8 +19,7 @@ class DataInvariants {
                           bool taken);
   // Its log has just taken its own carry. No veto could still stop the frames up to `cleared`.
   [[nodiscard]] const char* check_carry(NodeId node, const protocol::core::Chain& chain,
-                                        protocol::core::Length cleared,
-                                        const protocol::core::Plan& plan) const;
+                                        protocol::core::Length cleared) const;
 
  private:
   using Print = std::uint64_t;  // of all that is in a frame
@@ -39,11 +38,13 @@ class DataInvariants {
   };
   static constexpr std::size_t kRoom = protocol::core::Chain::kRoom;
   struct Node {
-    Recent<4 * kRoom> known;                     // sent, attempted or read. Many of those are void.
+    Recent<4 * kRoom>
+        known;  // data that it has sent, attempted or read. Each is there once, whoever babbles.
     Recent<protocol::core::kBabbleFrames> sent;  // with a blank for each that was not taken as data
     std::array<Taken, kRoom> taken{};            // by length
   };
 
+  const protocol::core::Plan& plan_;
   std::vector<Node> nodes_;
 };
 

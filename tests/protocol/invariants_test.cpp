@@ -84,7 +84,7 @@ TEST(DataInvariants, NoFrameIsTakenAgainWithinABabblersReach) {
   const Log log;
   const can::Event sent{.frame = log.next_frame(), .kind = can::EventKind::sent};
   for (const int between : {kBabbleFrames - 1, kBabbleFrames}) {
-    deploy::DataInvariants invariants(kSensor + 1);
+    deploy::DataInvariants invariants(plan());
     EXPECT_EQ(invariants.check_frame(kSensor, sent, log.chain, true), nullptr);
     for (int i = 0; i < between; ++i) invariants.check_frame(kSensor, {.kind = sent.kind}, log.chain, false);
     EXPECT_EQ(invariants.check_frame(kSensor, sent, log.chain, true) == nullptr, between == kBabbleFrames);
@@ -97,16 +97,19 @@ TEST(DataInvariants, ACarriedMessageNeedsItsSenderOrAMajority) {
   const Length cleared = log.chain.length();
   const can::Event read{.frame = long_frame(log.stream, log.next_part())};
   ASSERT_TRUE(log.take(read.frame).taken);
-  deploy::DataInvariants alone(kSensor + 1);
+  deploy::DataInvariants alone(plan());
   alone.check_frame(0, read, log.chain, true);
   deploy::DataInvariants seconded = alone;
   seconded.check_frame(1, read, log.chain, false);
   deploy::DataInvariants upheld = alone;
   upheld.check_frame(kSensor, {.frame = read.frame, .kind = can::EventKind::send_failed}, log.chain, false);
+  for (const can::Frame& babbled : {can::Frame{}, log.next_frame()}) {
+    for (int i = 0; i < 3'000; ++i) seconded.check_frame(1, {.frame = babbled}, log.chain, false);
+  }
   carry(log, 0);
-  EXPECT_NE(alone.check_carry(0, log.chain, cleared, plan()), nullptr);
-  EXPECT_EQ(seconded.check_carry(0, log.chain, cleared, plan()), nullptr);
-  EXPECT_EQ(upheld.check_carry(0, log.chain, cleared, plan()), nullptr);
+  EXPECT_NE(alone.check_carry(0, log.chain, cleared), nullptr);
+  EXPECT_EQ(seconded.check_carry(0, log.chain, cleared), nullptr);
+  EXPECT_EQ(upheld.check_carry(0, log.chain, cleared), nullptr);
 }
 
 }  // namespace
