@@ -191,7 +191,7 @@ def test_disks_without_marks_can_be_resumed(both):
     both("--duration", 0.1, "--resume")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
 def test_a_stored_run_of_each_release_can_be_bounded(both, root, tmp_path, release):
     stored = root / "tests/released" / release
     for name in "whole", "kept":

@@ -11,7 +11,9 @@ import tomllib
 import pytest
 
 HUGE = 20 * 10**9
-every_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+every_release = pytest.mark.parametrize(
+    "release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
+)
 
 
 @pytest.fixture
