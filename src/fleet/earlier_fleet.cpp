@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 // Each line has a vehicle, and the least and most parts that its fleet flew without it. The last one counts.
 constexpr const char* kNewcomers = "newcomers.txt";
+// A line for each resume of a shard: how many vehicles the whole fleet then had, and which resume that was.
+constexpr const char* kSizes = "sizes.txt";
 
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
 
@@ -155,13 +157,25 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
   };
   std::ranges::for_each(items, take);
   if (known.least <= known.most) return known;
-  // All these are new. The other shards' vehicles may have flown this part already, or not.
+  // All these are new. They are due in the first resume that had room for them.
+  std::ifstream sizes(spec.folder / kSizes);
+  shard::Resumes due;
+  for (std::uint64_t size = 0; !items.empty() && sizes >> size >> due.least >> due.most;) {
+    if (items.front() < size) return due;
+  }
+  // This is it, and it may be for the other shards' vehicles a part that they have flown, or their next.
   std::ranges::for_each(items_in(spec.folder), take);
   return known.least <= known.most ? shard::Resumes{std::max(known.least - 1, 0), known.most} : kUnknown;
 }
 
 void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items) {
   const fs::path file = spec.folder / kNewcomers;
+  if (std::error_code absent; !spec.resume) remove(spec.folder / kSizes, absent);
+  if (spec.resume && spec.shard && !items.empty()) {
+    const shard::Resumes now = next_resume(spec, items);
+    std::ofstream(spec.folder / kSizes, std::ios::app)
+        << fmt::format("{} {} {}\n", spec.vehicles, now.least, now.most);
+  }
   if (!spec.resume && !exists(file)) return;
   std::optional<shard::Resumes> missed;
   for (const std::uint64_t item : items) {

@@ -1,6 +1,8 @@
 // Tells the record what an application has fetched, and what its final replays have passed over.
 #pragma once
 
+#include <utility>
+
 #include "node/read_back.hpp"
 
 namespace kestrel::node {
@@ -9,14 +11,28 @@ class FetchReport {
  public:
   explicit FetchReport(const TellHolding& tell) : tell_(tell), spans_(record::Holding::Kind::fetched, tell) {}
 
+  void on_latest_asked() {
+    is_latest_ = true;
+    tell_({.kind = record::Holding::Kind::latest_asked});
+  }
   void on_fetched(record::Position position, const disk::Entry& entry) {
+    if (is_latest_) {
+      tell_({.first = position,
+             .end = position + 1,
+             .kind = record::Holding::Kind::latest_given,
+             .sum = {.plain = entry.stream}});
+    }
     spans_.add(position, {&entry, 1});
     given_.add({position, position + 1});
   }
-  void on_provisional(record::Position from) { given_.add({from, ~record::Position{0}}); }
+  void on_provisional(record::Position from) {
+    given_.add({from, ~record::Position{0}});
+    is_latest_ = false;
+  }
   // `asked` is empty unless it was a replay.
   void on_done(disk::Range asked) {
     flush();
+    if (std::exchange(is_latest_, false)) tell_({.kind = record::Holding::Kind::latest_done});
     while (asked.first < asked.end) {
       const disk::Range next = given_.from(asked.first).value_or(disk::Range{asked.end, asked.end});
       if (next.first > asked.first) {
@@ -35,6 +51,7 @@ class FetchReport {
   TellHolding tell_;
   Spans spans_;
   disk::RangeSet given_;  // or provisional
+  bool is_latest_ = false;
 };
 
 }  // namespace kestrel::node

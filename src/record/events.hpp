@@ -134,6 +134,11 @@ struct Holding {
     // Of any node, which holds nothing by them.
     fetched,  // its application was given these
     skipped,  // a final replay has passed over these
+    // These have no range, but for the one message that a `fetch_latest` has given. Its stream is
+    // `sum.plain`.
+    latest_asked,
+    latest_given,
+    latest_done,  // unless it was provisional
   };
   Nanos at{};
   Position first = 0;

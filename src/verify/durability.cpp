@@ -10,6 +10,12 @@ Durability::Durability(CheckContext& context)
 
 void Durability::on_holding(const record::Holding& holding, const Copies& copies) {
   using enum record::Holding::Kind;
+  if (const auto stale = latest_.on_holding(holding)) {
+    report(Promise::durability, "latest-stale", {1, stale->accepted},
+           fmt::format("{}'s fetch_latest gave nothing as new as the message of {} that was accepted",
+                       context_->name(holding.node), context_->vehicle.streams[stale->stream].name),
+           holding.at);
+  }
   if (holding.kind == read_back || holding.kind == fetched) {
     read_backs_.push_back(holding);
     judge_read_backs(delivered_end_);
@@ -129,6 +135,7 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
     young_.add(submitted, accept.position);
     young_.forget_before(accept.at - *retention);
   }
+  if (!context_->vehicle.streams[accept.stream].retired) latest_.on_accept(accept);
   accepted_.fold_before(accept.position);
   if (accepted_.add(accept.position, content)) return;
   context_->breach_by(

@@ -6,6 +6,7 @@
 #include "verify/block_digests.hpp"
 #include "verify/check_context.hpp"
 #include "verify/fetched_spans.hpp"
+#include "verify/latest_fetches.hpp"
 #include "verify/losses.hpp"
 #include "verify/recovered_log.hpp"
 #include "verify/young_accepts.hpp"
@@ -26,7 +27,7 @@ class Durability {
   void finish(const RecoveredLog& log);
 
   KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,
-                       lost_, disks_, read_backs_, fetched_);
+                       lost_, disks_, read_backs_, fetched_, latest_);
 
  private:
   struct Disk {
@@ -60,6 +61,7 @@ class Durability {
   std::map<NodeId, Disk> disks_;
   std::deque<record::Holding> read_backs_;  // and fetches, waiting for their entries to reach delivered_
   FetchedSpans fetched_;
+  LatestFetches latest_;
 };
 
 }  // namespace kestrel::verify

@@ -240,3 +240,14 @@ def test_fetch_latest_ends_although_a_steward_is_switched_off(fetch, ask_ms):
     cut = '{kind = "link_down", node = "a", at_ms = 170, for_ms = 25}'
     answer, _ = fetch("fetch_latest()", 0.7, *leaves, cut, crash("panel", 250, 20), ask_ms=30 + 5 * ask_ms)
     assert answer["entries"][-1][1] == b"2".hex()
+
+
+def test_the_checker_notices_a_latest_message_that_is_not_given(kestrel, environment, fetch, tmp_path):
+    fetch("fetch_latest()", 0.5, power_cycle(200))
+    all_lost = power_cycle(200).replace("}", ', disk = "empty", nodes = ["a", "b", "c"]}')
+    (tmp_path / "faults.toml").write_text(f"duration_s = 1\nfault = [{all_lost}]")
+    kestrel("run", "vehicle.toml", "faults.toml", "--out", "run", cwd=tmp_path, env=environment, status=1)
+    breaches = json.loads(kestrel("check", tmp_path / "run", "--json", status=1).stdout)["promises"][
+        "durability"
+    ]
+    assert any(one["check"] == "latest-stale" and "of limit" in one["what"] for one in breaches["first"])

@@ -7,7 +7,6 @@ import signal
 import sys
 
 import pytest
-from known import known_breach
 from junitparser import JUnitXml
 from running import Running, await_under_way, eventually
 from runs import summary_of
@@ -59,17 +58,12 @@ def merge_after_resumes(kestrel, root, tmp_path, shards):
     return kestrel("merge", tmp_path / "out", status=None).returncode
 
 
-@pytest.mark.parametrize("shards, status", [("1211", 2), ("2111", 2), ("1212", 0), ("2121", 0), ("1221", 0)])
+@pytest.mark.parametrize(
+    "shards, status",
+    [("121", 2), ("112", 2), ("1211", 2), ("2111", 2), ("1212", 0), ("2121", 0), ("1221", 0)],
+)
 def test_merge_refuses_a_shard_of_new_vehicles_that_is_behind(kestrel, root, tmp_path, shards, status):
     assert merge_after_resumes(kestrel, root, tmp_path, shards) == status
-
-
-@pytest.mark.known_failure("a new vehicle cannot tell whether the others have flown its first part already")
-@pytest.mark.parametrize("shards", ["121", "112"])
-def test_merge_refuses_new_vehicles_that_are_one_resume_behind(kestrel, root, tmp_path, shards):
-    status = merge_after_resumes(kestrel, root, tmp_path, shards)
-    with known_breach():
-        assert status == 2
 
 
 @pytest.mark.parametrize("edited, status", [("unused.py", 0), ("law.py", 2), ("gains/__init__.py", 2)])
