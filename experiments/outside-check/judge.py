@@ -1,0 +1,54 @@
+#!/usr/bin/python3
+"""Judges a folder that load.py has kept. Exits with 1 if a promise was broken."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+import cross_link
+import diaries
+import gateways
+import safety
+import times
+from fetches import Fetches
+from findings import Findings
+from record import Record, read_log
+from tables import Vehicle
+
+
+def judge(kestrel: Path, folder: Path) -> Findings:
+    """`vehicle.json` has every stream that the run ever had, and under `flown` what load.py knows of it."""
+    file, run, findings = json.loads((folder / "vehicle.json").read_text()), folder / "run", Findings()
+    vehicle, flown = Vehicle(file), file["flown"]
+    log, complaint = read_log(kestrel, run)
+    if complaint:
+        findings.breach("durability/log-fails", complaint)
+    record = Record(kestrel, run, vehicle, findings) if flown["whole_history"] else None
+    clients = diaries.Clients(vehicle, log, log | (record.delivered if record else {}), findings)
+    clients.judge(diaries.read(folder / "diaries"))
+    Fetches(clients, record).judge()
+    if record:
+        safety.judge(record, clients, flown["signalled"])
+        times.judge(record, clients, flown["proved"])
+        gateways.judge(record, clients, flown["proved"])
+        spare = 1 - max(json.loads((run / "summary.json").read_text())["bus_load"].values())
+        cross_link.judge(record, kestrel, run, log, spare)
+    return findings
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("checkout", type=Path)
+    parser.add_argument("folder", type=Path)
+    options = parser.parse_args()
+    findings = judge(options.checkout / "build/release/kestrel", options.folder)
+    print("judged:", *sorted(findings.judged))
+    for word, found in ("BROKEN", findings.breaches), ("lead", findings.leads):
+        for check, texts in found.items():
+            print(f"{word} {check}, {len(texts)} times", *texts[:5], sep="\n    ")
+    sys.exit(bool(findings.breaches))
+
+
+if __name__ == "__main__":
+    main()
