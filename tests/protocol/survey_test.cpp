@@ -295,6 +295,62 @@ TEST_F(Latest, IsNotTakenFromAPageThatWasWrittenBeforeTheCall) {
   }
 }
 
+struct LatestOfManyEras : Latest {
+  void restart_often(int times) {
+    for (int i = 0; i < times; ++i) {
+      begin_era();
+      sample = order(kSample);
+      run(30ms);
+    }
+    run(1s);
+    asks.clear();
+  }
+  auto surveys() { return std::ranges::count(asks, Query::inventory, &Ask::query); }
+};
+
+TEST_F(LatestOfManyEras, TakesTwoRoundsOfInventories) {
+  refills = true;
+  restart_often(100);
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+  EXPECT_EQ(surveys(), 2);
+}
+
+TEST_F(LatestOfManyEras, TakesFewMoreWhileADiskIsBeingRefilled) {
+  refills = true;
+  restart_often(100);
+  refills = false;
+  media[0] = disk::memory_medium();
+  restart(0);
+  copy({sample, end}, 0b001);
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+  EXPECT_LE(surveys(), 6);  // it waits four times for that disk to close a hole
+}
+
+TEST_F(LatestOfManyEras, TakesTwoWhileAnAbsentComputerKeepsEveryHoleOpen) {
+  set_view(0b011);
+  restart_often(100);
+  const Answer answer = fetch_latest();
+  EXPECT_NE(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+  EXPECT_EQ(surveys(), 2);
+}
+
+TEST_F(LatestOfManyEras, FindsAnOldEntryThatOnlyOneDiskHolds) {
+  mode = order(kMode, 0b100);
+  order(kSample);
+  restart_often(40);
+  for (const NodeId id : {0, 1, 2}) {
+    for (auto entry = log.begin(); std::next(entry) != log.end(); ++entry)
+      record_closing(*node(id).store, {.range = {entry->first + 1, std::next(entry)->first}, .closed = true});
+  }
+  run(100ms);
+  EXPECT_THAT(fetch_latest().positions, ElementsAre(mode, sample));
+}
+
 TEST_F(Latest, IsFinalAcrossARestart) {
   begin_era();
   sample = order(kSample);

@@ -7,7 +7,7 @@ import pytest
 from inputs import VEHICLES
 from known import known_breach
 from runs import summary_of
-from sketches import crash, fault, write_scenario
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
 PANEL = """#!{python}
@@ -53,6 +53,48 @@ def test_a_replay_does_not_wait_for_the_end_of_a_refill_that_presses(fetch_often
     flaps = fault("link_down", 5100, node="fc-c", for_ms=3, every_ms=150)
     took = fetch_often(six.read_text(), "replay(self.end - 60, self.end - 20)", 5600, 9, swap, flaps)
     assert len(took) >= 2 and max(took) < 1500
+
+
+READER = """#!{python}
+import kestrel
+
+class Reader(kestrel.Application):
+    listens_to, fetching = [], False
+
+    def on_view(self, view):
+        if not self.fetching and self.node.now_ns > 5000 * kestrel.MS:
+            self.on_fetch_done()
+    def on_fetched(self, entry):
+        if entry.position % 20 == 0:
+            print("got", self.node.now_ns // kestrel.MS, flush=True)
+    def on_fetch_done(self):
+        self.fetching = self.node.replay(0, 200)
+
+kestrel.run(Reader())
+"""
+
+
+@pytest.mark.parametrize(
+    "mishap",
+    [crash("b", 5500, restart_after_ms=50), fault("link_down", 5500, node="b", bus="both", for_ms=150)],
+    ids=["restart", "cut"],
+)
+def test_a_reader_that_comes_back_in_a_refill_starves_no_other(kestrel, environment, tmp_path, mishap):
+    program = tmp_path / "reader.py"
+    program.write_text(READER.format(python=sys.executable))
+    program.chmod(0o755)
+    streams = [stream(f"imu{i}", "imu", 1) for i in range(5)]
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], *streams)
+    readers = "".join(f'[[node]]\nname = "{name}"\nprogram = ["{program}"]\n' for name in "ab")
+    vehicle.write_text(vehicle.read_text() + readers)
+    swap = crash("c2", 5000, restart_after_ms=50, disk="empty")
+    kestrel(
+        "run", vehicle, write_scenario(tmp_path, 9, swap, mishap), "--out", tmp_path / "run", env=environment
+    )
+    assert summary_of(tmp_path / "run")["refills"]["whole"] == 0
+    for name in "ab":
+        times = re.findall(r"got (\d+)", (tmp_path / f"run/logs/{name}.log").read_text())
+        assert sum(7000 <= int(ms) < 9000 for ms in times) >= 2  # a page
 
 
 def test_fetches_beside_one_swap_cost_no_deadline(fetch_often, root, tmp_path):

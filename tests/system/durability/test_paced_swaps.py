@@ -4,6 +4,7 @@ import importlib
 
 import pytest
 from known import known_breach
+from sketches import stream, write_vehicle
 from test_refill_pace import swaps, write_scenario
 
 # Seeds of experiments/refill/paced.py.
@@ -67,3 +68,24 @@ def test_swaps_lose_nothing_while_the_power_never_lasts_for_one_sync(simulate, r
     assert summary["passed_limit"] is None and summary["refills"]["replaced"] == 3 and summary["accepted"] > 0
     with known_breach():
         assert summary["promises"]["durability"]["verdict"] == "held"
+
+
+def swaps_beside_a_slow_mailbox(simulate, tmp_path, hardware):
+    streams = [stream(f"s{i}", "n", 10, "slow") for i in range(5)]
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["n"], *streams, head=f"hardware = {{{hardware}}}")
+    vehicle.write_text(vehicle.read_text().replace("control = 10\nslow = 200", "slow = 50"))
+    faults = swaps(3000, 3218, 3433, away_ms=2, order=["c0", "c1", "c2"])
+    summary = simulate(vehicle, write_scenario(tmp_path / "faults.toml", 3.493, faults), judged=False)
+    assert summary["refills"]["replaced"] == 3
+    return summary["passed_limit"], summary["promises"]["durability"]["verdict"]
+
+
+@pytest.mark.known_failure("the promise counts on a bus that one slow mailbox cannot fill", "durability/lost")
+def test_swaps_lose_nothing_through_one_slow_mailbox(simulate, tmp_path):
+    """Such a mailbox sends 92 bits in 935 us. Two holders for 218 ms and one for 215 thus send 64,000 bits,
+    and the payloads alone are 94,000. So no design could keep them on the buses."""
+    assert swaps_beside_a_slow_mailbox(simulate, tmp_path, "")[1] == "held"
+    limit, verdict = swaps_beside_a_slow_mailbox(simulate, tmp_path, "tx_mailboxes = 1, reaction_us = 800")
+    assert limit is None
+    with known_breach():
+        assert verdict == "held"

@@ -44,9 +44,9 @@ def test_computers_that_keep_restarting_with_their_disks_hold_back_no_telemetry(
     }  # beyond the bound
 
 
-def test_what_the_absent_have_missed_is_copied_at_the_cost_of_the_slowest_class(harmed):
+def test_what_the_absent_have_missed_is_copied_in_the_spare_time(harmed):
     away = [fault("link_down", 100, node=node, for_ms=500) for node in ("dh-a", "dh-b")]
-    assert harmed("attitude", *away, swap("fc-a", 800)) == {"bulk"}
+    assert harmed("attitude", *away, swap("fc-a", 800)) == set()
 
 
 @pytest.mark.parametrize(

@@ -36,16 +36,13 @@ def test_a_node_rejoins_in_time_on_a_slow_bus_with_2000_streams(simulate, tmp_pa
         assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("classes yield to a refill that the spare capacity would have finished in time")
 def test_three_unhurried_swaps_cost_no_refusal(simulate, six, tmp_path):
     swaps = [
         crash(f"fc-{name}", 1000 + 1450 * n, restart_after_ms=100, disk="empty")
         for n, name in enumerate("abc")
     ]
     summary = simulate(six, write_scenario(tmp_path, 4.1, *swaps), judged=False)
-    assert summary["marks"]["refill"] > 0 and summary["refused"] < 2000
-    with known_breach():
-        assert summary["refused"] == 0
+    assert summary["marks"]["refill"] > 0 and summary["refused"] == 0
 
 
 def test_a_short_babble_beside_two_failed_computers_costs_no_deadline(simulate, root):

@@ -44,6 +44,12 @@ void Copier::plan(const Standing& standing) {
   if (sends()) stop();
 }
 
+// The disks raise their retention limits at different times, and none lacks what it has dropped.
+Stock Copier::want_from(Position from) const {
+  const Position limit = store().retained_from();
+  return from < limit ? Stock{true, limit} : stock_from(store(), from);
+}
+
 // Its last list may be old, or of an earlier life.
 void Copier::take_stock(Range range) {
   range.end = std::min({range.end, standing_.live_from, kLastPosition});
@@ -84,7 +90,7 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
   hopeful_ = true;
   if (seat == context_.seat) {
     ++salt_;
-    offered_yield_ = offer.yield;
+    offered_alarm_ = offer.alarm;
   }
   if (offer.goes_on && seat == stream_.server) {
     stream_.insists = false;
@@ -118,19 +124,19 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
   table_.on_lacked({offer.from, offer.from}, offer.without & ~own() & ~seat_bit(seat));
   note_coming({offer.from, offer.from + least_offered(offer.scale)}, seat);
   if ((offer.without & own()) != 0) return report_if_held(offer.from);
-  stream_.misses_own = !stock_from(store(), offer.from).held;
+  stream_.misses_own = !want_from(offer.from).held;
 }
 
 // So that it asks for the rest if the pages stop, even with no lists.
 void Copier::note_coming(Range range, Seat seat) {
-  const Stock stock = stock_from(store(), range.first);
+  const Stock stock = want_from(range.first);
   if (stock.held || range.first >= standing_.live_from) return;
   table_.on_copied(range, seat_bit(seat));
   table_.on_lacked({range.first, std::min(range.end, stock.end)}, own());
 }
 
 void Copier::report_if_held(Position position) {
-  if (const Stock stock = stock_from(store(), position); stock.held) report({.range = {position, stock.end}});
+  if (const Stock stock = want_from(position); stock.held) report({.range = {position, stock.end}});
 }
 
 void Copier::on_report(Seat seat, const Report& report) {
@@ -147,7 +153,7 @@ void Copier::on_report(Seat seat, const Report& report) {
   }
   const SeatSet without = report.without | sender;
   table_.on_lacked(range, without & ~own());
-  if (const Stock stock = stock_from(store(), range.first); !stock.held)
+  if (const Stock stock = want_from(range.first); !stock.held)
     table_.on_lacked({range.first, std::min(range.end, stock.end)}, without & own());
   is_led_ |= report.complains || without != sender;
   take_stock(range);
@@ -212,7 +218,7 @@ void Copier::on_part(IdUse use, const can::Frame& frame, bool readable, ByteSpan
   stream.flows |= readable || stream.unreadable > kMostUnreadable;
   if (!broken && stream.unreadable <= kMostUnreadable) return;
   stream.unreadable = -kComplaintGap;
-  const bool is_sure = stream.reached != kNoPosition && !stock_from(store(), stream.reached).held;
+  const bool is_sure = stream.reached != kNoPosition && !want_from(stream.reached).held;
   const bool is_alone = is_sure && (stream.without & standing_.present) == own();
   if (++stream.complaints > (is_alone ? kMostVainReports : 1)) return;
   if (is_sure || lacks_need() || (table_.listed() & own()) == 0)
@@ -284,7 +290,7 @@ void Copier::report(const Report& report) {
 }
 
 void Copier::report_gap(Position from, bool complains) {
-  const Stock stock = stock_from(store(), from);
+  const Stock stock = want_from(from);
   if (stock.held || from >= standing_.live_from) return;
   report({{from, std::min(stock.end, standing_.live_from)}, own(), kept_of(from), complains});
 }
@@ -301,20 +307,20 @@ void Copier::stop() {
   stream_.flows = false;
 }
 
-void Copier::offer(Yield yield, bool goes_on) {
+void Copier::offer(Alarm alarm, bool goes_on) {
   const Need& need = *own_need_;
   // Until a page has passed, a report may yet show that they are scarce.
   if (!goes_on && !(stream_.served && stream_.server == context_.seat))
-    yield = std::max(yield, context_.budget.yield(context_.now));
+    alarm = std::max(alarm, context_.budget.alarm(context_.now));
   const Ask ask{.query = Query::refill,
                 .server = context_.seat,
                 .from = goes_on ? stream_.reached : need.range.first,
                 .scale = need.closed ? kClosedOffer : offer_scale(need.range.end - need.range.first),
-                .yield = yield,
+                .alarm = alarm,
                 .goes_on = goes_on,
                 .without = goes_on ? stream_.without : need.without,
                 .salt = salt_};
-  const Kind kind = yield > context_.budget.yield(context_.now) ? Kind::pressing_ask : Kind::ask;
+  const Kind kind = alarm > context_.budget.alarm(context_.now) ? Kind::pressing_ask : Kind::ask;
   transmitter_.want(kOfferTag, ask.frame(context_.plan, context_.plan.id(kind, context_.self)));
 }
 
@@ -353,7 +359,7 @@ bool Copier::is_first() const {
   return std::countr_zero(able) == context_.seat;
 }
 
-void Copier::poll_server(Yield yield) {
+void Copier::poll_server(Alarm alarm) {
   const Need here = table_.need_at(stream_.reached, standing_.present);
   const bool is_vain = (here.lackers & ~stream_.complainers) == 0;
   if (is_vain && stream_.complainers != 0 && own_need_->without == stream_.without &&
@@ -364,16 +370,16 @@ void Copier::poll_server(Yield yield) {
   if (is_vain || turns_back || !server_.busy() || own_need_->scarcity() > here.scarcity()) {
     if (is_vain && stream_.complainers != 0 && resumes_from_ == kNoPosition) server_.shorten();
     stop();
-    return offer(yield, false);
+    return offer(alarm, false);
   }
   if (stream_.complainers != 0) server_.be_wary();
-  if (yield > context_.budget.yield(context_.now) || stream_.insists ||
-      (yield < offered_yield_ && stream_.served))
-    return offer(yield, true);
+  if (alarm > context_.budget.alarm(context_.now) || stream_.insists ||
+      (alarm < offered_alarm_ && stream_.served))
+    return offer(alarm, true);
   transmitter_.cancel(kOfferTag);
 }
 
-Nanos Copier::poll_offer(Yield yield, bool lists_come) {
+Nanos Copier::poll_offer(Alarm alarm, bool lists_come) {
   const bool outbids = (own_need_->without & server()) != 0 &&
                        (stream_.known ? is_scarcer(*own_need_) : (need_->holders & own()) != 0);
   const bool follows_on = is_first() || (stream_.server == context_.seat && (need_->holders & own()) != 0);
@@ -392,7 +398,7 @@ Nanos Copier::poll_offer(Yield yield, bool lists_come) {
     transmitter_.cancel(kOfferTag);
     return due;
   }
-  offer(yield, false);
+  offer(alarm, false);
   return kNever;
 }
 
@@ -402,7 +408,7 @@ Position Copier::least_left(Position safe) const {
   Range range = need_ && !need_->closed ? need_->range : Range{};
   if (standing_.adrift && safe != 0) {
     range.first = likeliest_gap();
-    range.end = std::min(stock_from(store(), range.first).end, safe);
+    range.end = std::min(want_from(range.first).end, safe);
   }
   return range.first >= range.end || spans_eras(range) ? 0 : range.end - range.first;
 }
@@ -459,16 +465,16 @@ Nanos Copier::poll_correction() {
   return kNever;
 }
 
-Nanos Copier::poll(Yield yield, bool part, bool lists_come) {
+Nanos Copier::poll(Alarm alarm, bool part, bool lists_come) {
   // Part of a table cannot show that nothing is scarce.
   if (part || (own_need_ && !own_need_->closed && leaves_few(own_need_->without) &&
                own_need_->range.first < standing_.live_from))
-    yield = std::max(yield, context_.budget.yield(context_.now));
+    alarm = std::max(alarm, context_.budget.alarm(context_.now));
   Nanos next = kNever;
   if (sends()) {
-    poll_server(yield);
+    poll_server(alarm);
   } else if (own_need_) {
-    next = poll_offer(yield, lists_come);
+    next = poll_offer(alarm, lists_come);
   }
   return std::min({next, poll_correction(), poll_report()});
 }

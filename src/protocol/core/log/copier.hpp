@@ -44,11 +44,11 @@ class Copier {
   void on_page(Seat seat, const Page& page, bool needless);
   // Time that an offer or a page could have had.
   void on_silence(Nanos time) { silence_ += time; }
-  // `yield`: by the table, of which it may have only a `part`. `lists_come`: a round is open. Returns when to
+  // `alarm`: by the table, of which it may have only a `part`. `lists_come`: a round is open. Returns when to
   // call again.
-  Nanos poll(Yield yield, bool part, bool lists_come);
+  Nanos poll(Alarm alarm, bool part, bool lists_come);
   void fall_silent();
-  void review_yield() { offered_yield_ = context_.budget.yield(context_.now); }
+  void review_alarm() { offered_alarm_ = context_.budget.alarm(context_.now); }
 
   // The scarcest range that any computer present holds.
   [[nodiscard]] const std::optional<Need>& need() const { return need_; }
@@ -90,6 +90,7 @@ class Copier {
     bool reading = false;
   };
 
+  [[nodiscard]] Stock want_from(Position from) const;
   void take_stock(Range range);
   void note_coming(Range range, Seat seat);
   void report_if_held(Position position);
@@ -102,9 +103,9 @@ class Copier {
   }
   void serve(const Need& need);
   void stop();
-  void offer(Yield yield, bool goes_on);
-  void poll_server(Yield yield);
-  Nanos poll_offer(Yield yield, bool lists_come);
+  void offer(Alarm alarm, bool goes_on);
+  void poll_server(Alarm alarm);
+  Nanos poll_offer(Alarm alarm, bool lists_come);
   Nanos poll_report();
   [[nodiscard]] Nanos turn(int place) const;
   [[nodiscard]] int place() const;
@@ -136,7 +137,7 @@ class Copier {
   Nanos silence_{};                      // since the last part, offer or report
   Nanos offered_at_ = kLongAgo;
   Nanos reported_at_ = kLongAgo;
-  Yield offered_yield_ = Yield::none;
+  Alarm offered_alarm_ = Alarm::none;
   int vain_reports_ = 0;
   std::uint8_t salt_ = 0;
   bool hopeful_ = false;      // a holder has been heard, or there has been an offer, since its last report

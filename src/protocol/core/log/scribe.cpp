@@ -8,6 +8,19 @@ void Scribe::hold_from(Position position) {
   mender_.begin();
 }
 
+void Scribe::on_views(Position first, std::span<const Entry> entries, NodeSet view, NodeSet vouchers) {
+  const NodeSet self = only(context_.self);
+  if (membership_.belongs()) vouchers |= self;
+  for (Position position = first; const Entry& entry : entries) {
+    if (entry.is_view()) {
+      const NodeSet before = std::exchange(view, entry.members());
+      audience_.on_view(position, before & view, (view & (vouchers | ~before)) != 0,
+                        context_.now + context_.timing.lull);
+    }
+    ++position;
+  }
+}
+
 void Scribe::on_entries(Position first, std::span<const Entry> entries) {
   if (withholds()) return;
   const auto is_out = [&](const Entry& entry) {
@@ -18,12 +31,17 @@ void Scribe::on_entries(Position first, std::span<const Entry> entries) {
   if (delivered.size() < entries.size()) withheld_from_ = first + delivered.size();
 }
 
-void Scribe::on_sign_of(NodeId node, NodeSet members, Nanos at) {
+void Scribe::on_sign_of(NodeId node, NodeSet members, Nanos at, bool vouch) {
+  // A computer's other frames do not show that it has this log.
+  if (contains(members, node) && node != context_.self && (vouch || context_.plan.seats_in(only(node)) == 0))
+    audience_.on_sign_of(node, at);
+  if (!membership_.leaves()) return;
   witnesses_ &= members;
   if (contains(witnesses_, node) && at >= given_at_ + context_.timing.lull) witnessed_ = given_;
 }
 
 void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {
+  audience_.on_stored(frontier_.stored());
   if (given_ <= std::max(witnessed_, withheld_from_)) {
     given_ = chain_.given();
     given_at_ = context_.now;
@@ -44,7 +62,7 @@ void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {
   for (; withheld_from_ < chain_.given(); ++withheld_from_) {
     const std::span<const Entry> entry = chain_.given_from(withheld_from_).first(1);
     const bool delivered = withheld_from_ < stored || (member && withheld_from_ >= admitted_at_);
-    if (!delivered && !entry[0].is_view()) return;
+    if (!delivered && (!entry[0].is_view() || withheld_from_ >= audience_.unseen_from())) return;
     context_.ports.store->write(withheld_from_, entry);
     if (needed && (!membership_.leaves() || withheld_from_ < frontier_.stored())) journal_.hurry();
   }

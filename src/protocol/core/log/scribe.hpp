@@ -3,13 +3,14 @@
 // A message must reach an application before it reaches a disk, or it could be accepted although every member
 // has given the log up. So what this computer has not delivered is *withheld* until another disk has had it.
 // A leaver's disk may be needed for good, so it also goes by the next frame of a *witness*: a node that
-// has been a member since before those entries were given.
+// has been a member since before those entries were given. A view waits only if it may have had no Audience.
 //
 // Entries beyond a hole wait too. They would outlive it, if those who hold what is missing crashed before
 // their next sync.
 #pragma once
 
 #include "protocol/core/group/membership.hpp"
+#include "protocol/core/log/audience.hpp"
 #include "protocol/core/log/journal.hpp"
 #include "protocol/core/log/mender.hpp"
 #include "protocol/core/log/refiller.hpp"
@@ -31,11 +32,14 @@ class Scribe {
   // It will write no earlier entry of this log, but fetch those from the other disks.
   void hold_from(Position position);
   void on_admission(Position view) { admitted_at_ = view; }
+  void on_new_log() { audience_ = {}; }
+  // Before on_entries, if any is a view. `view`: the last. `vouchers`: the other members in their round.
+  void on_views(Position first, std::span<const Entry> entries, NodeSet view, NodeSet vouchers);
   // They are about to be delivered.
   void on_entries(Position first, std::span<const Entry> entries);
-  // Of a leaver: that node has vouched for this log, or sent data or a life-sign. `members`: as the log has
-  // them.
-  void on_sign_of(NodeId node, NodeSet members, Nanos at);
+  // That node has vouched for this log, or sent data, a pulse or a life-sign. `members`: as the log has them.
+  void on_sign_of(NodeId node, NodeSet members, Nanos at, bool vouch = false);
+  void on_plea(NodeId node) { audience_.on_plea(node); }
   // Only with a trusted log. `overdue`: it has waited long enough for a hole to be filled. `needed`: the
   // other disks may be too few.
   void write_withheld(bool overdue, bool needed, NodeSet members);
@@ -45,6 +49,9 @@ class Scribe {
   bool write(Page& page);
 
   [[nodiscard]] bool withholds() const { return withheld_from_ != kNoPosition; }
+  [[nodiscard]] bool awaits_signs() const { return membership_.leaves() || audience_.doubts(); }
+  // It has confirmed a view that no disk will ever hold, so the era can accept nothing more.
+  [[nodiscard]] bool is_deserted(NodeSet members) const { return audience_.is_gone(members); }
   // Of this log's entries that it has written.
   [[nodiscard]] Position end() const { return withholds() ? withheld_from_ : chain_.given(); }
   // All that came before it began to write is on f+1 disks.
@@ -57,6 +64,7 @@ class Scribe {
   const Frontier& frontier_;
   Journal& journal_;
   Mender& mender_;
+  Audience audience_;
   Position held_from_ = 0;                // where this log began, or was carried while it was no member
   Position withheld_from_ = kNoPosition;  // this log's entries from there on are not on its disk
   Position admitted_at_ = 0;
