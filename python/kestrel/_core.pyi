@@ -49,6 +49,8 @@ class Node:
         """If the condition is false the run goes on, but fails with this text."""
     def check_state(self, name: str, position: int, state: bytes) -> None:
         """Every node that gives this name and position must give the same bytes."""
+    def reached(self, name: str) -> None:
+        """Marks a moment that a scenario's fault can follow. It changes no history."""
 
 class PlantHost:
     """The simulator, as the plant sees it. Values go by their names in the vehicle's [plant], and start at 0."""

@@ -19,7 +19,7 @@ from typing import Any
 from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
-Value = str | int | float | bool | Sequence[str]
+Value = str | int | float | bool | Sequence[str] | dict[str, str]
 
 INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
 WIND_UP = signal.SIGUSR1  # asks for that, however often it is sent
@@ -37,6 +37,12 @@ class ProgramFailed(AssertionError):
         self.run = run
 
 
+def _as_toml(value: Value) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {_as_toml(inner)}" for key, inner in value.items()) + "}"
+    return json.dumps(value, ensure_ascii=False)
+
+
 class Fault:
     """One [[fault]] table of a scenario file: Fault("burst", bus="a", frames=2, class_="attitude")."""
 
@@ -44,7 +50,7 @@ class Fault:
         self.fields = {"kind": kind} | {key.removesuffix("_"): value for key, value in fields.items()}
 
     def pairs(self) -> list[str]:
-        return [f"{key}={json.dumps(value, ensure_ascii=False)}" for key, value in self.fields.items()]
+        return [f"{key}={_as_toml(value)}" for key, value in self.fields.items()]
 
 
 def _program() -> str:

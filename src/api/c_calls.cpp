@@ -228,6 +228,10 @@ int kestrel_check_state(const char* name, std::uint64_t position, const void* st
   });
 }
 
+int kestrel_reached(const char* name) {
+  return with_host<node>([&](auto& host) { host.reached(required(name)); });
+}
+
 int kestrel_plant_start() { return start(thread.plant); }
 
 int kestrel_plant_step(std::int64_t* span_ns) {

@@ -18,7 +18,7 @@ constexpr double kAnyRecentShare = 0.35;
 NodeSet may_fail(const sim::Job& job) {
   NodeSet nodes = job.vehicle.all_nodes() & ~job.vehicle.computers();
   for (const Fault& fault : job.scenario.faults) {
-    if (fault.node == vehicle::kAnyNode || fault.node == vehicle::kLeaderNode) return job.vehicle.all_nodes();
+    if (fault.node >= kMaxNodes && fault.node != kNoNode) return job.vehicle.all_nodes();
     if (fault.node < kMaxNodes) nodes |= only(fault.node);
   }
   return nodes;

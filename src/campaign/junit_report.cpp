@@ -7,6 +7,10 @@
 
 namespace kestrel::campaign {
 
+bool was_never_fired(const shard::Json& summary) {
+  return summary.at("runs") != 0 && summary.at("unfired_runs") == summary.at("runs");
+}
+
 std::vector<junit::Suite> junit_suites(const shard::Json& summary,
                                        const std::function<std::string(const std::string&)>& describe,
                                        Cases cases) {
@@ -35,6 +39,8 @@ std::vector<junit::Suite> junit_suites(const shard::Json& summary,
       if (check.starts_with(name + "/")) made.details += describe(check);
     }
   }
+  if (was_never_fired(summary))
+    suites[0].cases.push_back({"triggers", junit::Case::Outcome::failure, "in every run, one never fired"});
   for (const std::string shard : summary.at("missing_shards"))
     suites.push_back(junit::unfinished_suite("shard " + shard));
   return suites;

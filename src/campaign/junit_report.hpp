@@ -14,4 +14,7 @@ std::vector<junit::Suite> junit_suites(const shard::Json& summary,
                                        const std::function<std::string(const std::string&)>& describe,
                                        Cases cases);
 
+// No run has tried the whole of the scenario, since each had a trigger that did not fire.
+bool was_never_fired(const shard::Json& summary);
+
 }  // namespace kestrel::campaign

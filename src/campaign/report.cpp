@@ -199,6 +199,10 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
   fmt::print("Deadlines were judged for {:.1f}% of the messages.\n",
              std::floor(1000 * summary["share_judged"].get<double>()) / 10);
   if (!unjudged.empty()) fmt::print("Not judged in any run: {}.\n", fmt::join(unjudged, ", "));
+  if (tally.unfired_runs != 0) {
+    fmt::print("{}A trigger of the scenario never fired in {} of {} runs.\n",
+               tally.unfired_runs == tally.runs ? "NOT TRIED: " : "", tally.unfired_runs, tally.runs);
+  }
   fmt::print("Excused or not, the group restarted {} times, with {} exclusions and {} misled nodes.\n",
              tally.group_restarts, tally.exclusions, tally.misled);
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
@@ -226,7 +230,8 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   const Json sources = count_by_source(suite, tally);
   // A run with no verdict, like a shard that is missing, has not tried them.
   const bool programs_passed = suite.runs_programs() && sources["programs"]["count"] == 0 &&
-                               sources["simulator"]["count"] == 0 && merged.missing.empty();
+                               sources["simulator"]["count"] == 0 && tally.unfired_runs < tally.runs &&
+                               merged.missing.empty();
   Json summary{{"campaign", suite.description()},
                {"planned_runs", suite.size()},
                {"runs", tally.runs},
@@ -255,6 +260,8 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"misled", tally.misled},
                {"faults", tally.faults},
                {"marks", tally.marks},
+               {"reached", tally.reached},
+               {"unfired_runs", tally.unfired_runs},
                {"judged_runs", tally.judged},
                {"promises", verdicts(tally, promises)},
                {"failed_promises", promises},
@@ -289,13 +296,14 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   }
   print_table(suite, tally, promises, failures);
   print_counts("Faults scripted", tally.faults);
+  if (!tally.reached.empty()) print_counts("Marks reached", tally.reached);
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
   if (options.workforce.pool && suite.runs_programs())
     fmt::print("\n{}", pool::comparison_text(options.workforce.findings));
   print_verdict(suite, tally, summary);
   std::fflush(stdout);
-  return options.gate.passes(summary) && tally.failed_runs == 0;
+  return options.gate.passes(summary) && tally.failed_runs == 0 && !was_never_fired(summary);
 }
 
 }  // namespace kestrel::campaign

@@ -64,6 +64,10 @@ class Shrinker {
       name_victims();
       // These may need any of its streams and nodes.
       if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty()) continue;
+      const auto follows_submit = [](const Fault& one) {
+        return one.after && one.after->kind == vehicle::Trigger::Kind::submit;
+      };
+      if (std::ranges::any_of(best_.scenario.faults, follows_submit)) continue;
       thin_out(best_.vehicle.streams, remove_streams);
       remove_nodes();
     } while (progress_);

@@ -52,6 +52,11 @@ void Software::check(bool condition, std::string_view what) {
   pass_lines();  // the program may well not survive this callback
 }
 
+void Software::reached(std::string_view name) {
+  claim(Claim::Kind::reached, name).at = true_time();
+  pass_lines();  // as for a failed check
+}
+
 void Software::check_state(std::string_view name, Position position, std::span<const std::byte> state) {
   Claim& made = claim(Claim::Kind::state, name);
   made.position = position;

@@ -39,12 +39,16 @@ struct Provenance {
   std::vector<Input> inputs;
 };
 
+// The cause, and the node, of a run's failure to try a fault: the event that it was to follow never came.
+inline constexpr std::string_view kUnfired = "trigger";
+inline constexpr std::string_view kScenarioName = "scenario";
+
 // A node's software failed by itself, or failed a check of its own.
 struct ProgramFailure {
   Nanos at{};
   std::string node;
   std::uint32_t life = 1;
-  std::string cause;  // exception, signal, exit, hang, link, assertion or state
+  std::string cause;  // exception, signal, exit, hang, link, assertion, state or kUnfired
   std::string error;
 
   // One sentence, which names the node.
@@ -125,8 +129,9 @@ struct RunEnd {
   std::vector<ProgramFailure> program_failures{};  // by time
   std::optional<Nanos> clock{};                    // what the nodes' clocks showed at `at`
   NodeSet never_started = 0;                       // in this part, as when a rig did not come
+  std::map<std::string, std::uint64_t> reached{};  // likewise: how often programs made each mark
 
-  KESTREL_SAVED(at, submits_end, wall_s, marks, counters, program_failures, clock, never_started);
+  KESTREL_SAVED(at, submits_end, wall_s, marks, counters, program_failures, clock, never_started, reached);
 };
 
 }  // namespace kestrel::record

@@ -15,6 +15,7 @@ namespace kestrel::record {
 using nlohmann::json;
 
 std::string ProgramFailure::text() const {
+  if (cause == kUnfired) return error;
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
 }
 
@@ -74,6 +75,7 @@ std::string to_json(const RunEnd& end) {
               {"counters", end.counters},
               {"program_failures", rows_of(end.program_failures)},
               {"never_started", end.never_started},
+              {"reached", end.reached},
               {"clock_ns", end.clock ? json(end.clock->count()) : json()}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -119,7 +121,8 @@ RunEnd parse_run_end(std::string_view text) {
           fields.at("counters"),
           failures_in(fields),
           clock.is_null() ? std::nullopt : std::optional(Nanos{clock.get<std::int64_t>()}),
-          fields.value("never_started", NodeSet{0})};
+          fields.value("never_started", NodeSet{0}),
+          fields.value("reached", decltype(RunEnd::reached){})};
 }
 
 }  // namespace kestrel::record

@@ -1,7 +1,11 @@
 // When and whom faults strike, and the faults on the wire. The rest are in injector_*.cpp.
 #include "sim/injector.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "vehicle/scenario_file.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -35,6 +39,8 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
 }
 
 void Injector::boot(const std::vector<Fault>& faults) {
+  if (std::ranges::any_of(faults, [](const Fault& one) { return one.after.has_value(); }))
+    triggers_.begin_boot();
   const NodeSet absent = vehicle_.all_nodes() & ~start(vehicle_.all_nodes());
   for_each_node(absent, [&](NodeId node) { recorder_.add({.kind = FaultKind::crash, .node = node}); });
   for_each_node(absent & ~vehicle_.retired_nodes(),
@@ -48,16 +54,23 @@ void Injector::boot(const std::vector<Fault>& faults) {
 void Injector::arm(const std::vector<Fault>& faults) {
   for (const Fault& fault : faults) {
     const vehicle::Random random(seed_, kFaultDraw, faults_scheduled_++);
-    if (fault.at >= Nanos{0}) {
+    if (fault.after) {
+      follow_trigger(fault, random);
+    } else if (fault.at >= Nanos{0}) {
       schedule(fault, engine_.now() + fault.at, random);
     } else if (fault.every) {
       schedule(fault, engine_.now() + *fault.every - -fault.at % *fault.every, random);
     }
   }
+  triggers_.end_boot();
 }
 
 Injector::Miss Injector::inject(const Fault& fault) {
   vehicle::Random random(seed_, kFaultDraw, faults_scheduled_++);
+  if (fault.after) {
+    follow_trigger(fault, random);
+    return std::nullopt;
+  }
   if (fault.at > Nanos{0}) {
     schedule(fault, engine_.now() + fault.at, random);
     return std::nullopt;
@@ -76,6 +89,37 @@ void Injector::schedule(const Fault& fault, Nanos at, vehicle::Random random, bo
   });
 }
 
+void Injector::follow_trigger(const Fault& fault, vehicle::Random random) {
+  const auto listed = unfired_.insert(unfired_.end(), fault);
+  const auto fire = [this, listed, random](Nanos at, NodeId node) {
+    Fault aimed = *listed;
+    const bool needs_computer = on_disk(aimed.kind) || aimed.bus == BusChoice::link;
+    if (aimed.node == vehicle::kThatNode && node != kNoNode &&
+        (!needs_computer || vehicle_.nodes[node].is_computer()))
+      aimed.node = node;
+    aimed.after.reset();
+    engine_.at(at, [this, listed, at] {
+      if (at < cease_) unfired_.erase(listed);
+    });
+    schedule(aimed, at, random);
+  };
+  const auto await = [this, trigger = fault.after.value(), fire] { triggers_.await(trigger, fire); };
+  fault.at > Nanos{0} ? engine_.at(engine_.now() + fault.at, await) : await();
+}
+
+std::vector<std::string> Injector::unfired() const {
+  std::vector<std::string> sentences;
+  for (const Fault& fault : unfired_) {
+    const vehicle::Trigger& after = fault.after.value();
+    std::string& text = sentences.emplace_back(
+        fmt::format("the {} after {} never struck, since that did not come{} in time", name_of(fault.kind),
+                    vehicle::to_toml(after), after.nth == 1 ? "" : fmt::format(" {} times", after.nth)));
+    if (after.kind == vehicle::Trigger::Kind::frame && !triggers_.kinds_of_frame().empty())
+      text += fmt::format("; the frames were of the kinds {}", fmt::join(triggers_.kinds_of_frame(), ", "));
+  }
+  return sentences;
+}
+
 // Returns whether the fault has ever missed.
 bool Injector::note(const Fault& fault, const Miss& miss, bool missed_before) {
   if (!miss) return missed_before;
@@ -85,6 +129,7 @@ bool Injector::note(const Fault& fault, const Miss& miss, bool missed_before) {
 }
 
 Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
+  if (fault.node == vehicle::kThatNode) return "its event has no node that it could strike";
   if (vehicle_.hardware.is_stock()) {
     if (fault.bus == BusChoice::b && fault.kind != FaultKind::babble) return "stock adapters have no bus b";
     if (fault.bus == BusChoice::any || fault.bus == BusChoice::b) fault.bus = BusChoice::a;

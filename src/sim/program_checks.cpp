@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace kestrel::sim {
 namespace {
@@ -15,8 +14,11 @@ constexpr std::size_t kPositionsKept = 1 << 16;
 }  // namespace
 
 void ProgramChecks::add(const node::Claim& claim) {
-  std::string text(claim.text.data(), ::strnlen(claim.text.data(), claim.text.size()));
-  if (claim.kind == node::Claim::Kind::state) {
+  std::string text(claim.words());
+  if (claim.kind == node::Claim::Kind::reached) {
+    if (marks_.add(claim)) return;
+    text = fmt::format("reached was given more than {} names", MarkLog::kMostNames);
+  } else if (claim.kind == node::Claim::Kind::state) {
     if (states_.size() < kMostStates || states_.contains(text)) {
       const GivenState given{text, claim.position, claim.digest, claim.at, claim.life, claim.node};
       if (compare(states_[text], given) && file_) keep(given);

@@ -5,6 +5,7 @@
 
 #include "node/turn.hpp"
 #include "record/run.hpp"
+#include "sim/mark_log.hpp"
 #include "sim/state_file.hpp"
 
 namespace kestrel::sim {
@@ -16,6 +17,7 @@ class ProgramChecks {
   // Takes in the states that earlier parts gave up to that time, and adds this part's to the file.
   void keep_states_in(const std::filesystem::path& file, Nanos earlier_end);
   void add(const node::Claim& claim);
+  [[nodiscard]] MarkLog& marks() { return marks_; }
   // The first failed assertion of each node, and the first difference in each state.
   [[nodiscard]] std::vector<record::ProgramFailure> failures() const;
 
@@ -44,6 +46,7 @@ class ProgramChecks {
   std::map<std::string, State> states_;
   std::map<NodeId, record::ProgramFailure> assertions_;
   std::optional<StateFile> file_;
+  MarkLog marks_{vehicle_};
 };
 
 }  // namespace kestrel::sim

@@ -35,9 +35,25 @@ inline constexpr auto kPayloadNames = std::to_array<std::string_view>({"random",
 // Values of Fault::node that are resolved when the fault strikes.
 inline constexpr NodeId kAnyNode = 0xFE;     // a running member (a computer, for the disk faults)
 inline constexpr NodeId kLeaderNode = 0xFD;  // always a computer
+inline constexpr NodeId kThatNode = 0xFC;    // of the event that the fault follows
 
 // A value of Fault::at: before the nodes boot, and so before time 0. Its other times count from power-on.
 inline constexpr Nanos kAtPowerOn{-1};
+
+// An event for a fault to follow.
+struct Trigger {
+  enum class Kind : std::uint8_t { reached, submit, view, frame };
+  static constexpr auto kKindNames = std::to_array<std::string_view>({"reached", "submit", "view", "frame"});
+  static constexpr std::string_view kShrinks = "shrinks";
+  static constexpr std::string_view kGrows = "grows";
+
+  Kind kind = Kind::reached;
+  std::string name;  // of a mark, a stream or a kind of frame, or what a view does
+  int nth = 1;       // counting from the fault's `at`
+  Nanos delay{};
+
+  bool operator==(const Trigger&) const = default;
+};
 
 // Each field is read only by the kinds named beside it.
 struct Fault {
@@ -75,6 +91,7 @@ struct Fault {
 
   // If it strikes a segment or one of its devices. `node` and `nodes` are then stations of that segment.
   std::optional<SegmentId> segment{};
+  std::optional<Trigger> after{};  // any kind. Its repeats count from its first strike.
 
   bool operator==(const Fault&) const = default;
 };

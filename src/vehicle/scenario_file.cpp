@@ -140,6 +140,9 @@ NodeId read_node(const Fault& fault, const TomlTable& table, const Vehicle& vehi
   const auto name = table.text("node");
   if (!name) return kNoNode;
   if (name == "any") return kAnyNode;
+  if (name == "that" && fault.after && !fault.segment) return kThatNode;
+  if (name == "that" && !vehicle.find_node(*name) && !vehicle.find_device(*name))
+    table.fail("node", "\"that\" is the node of the event that `after` names, and cannot be on a segment");
   if (name == "leader" && !fault.segment) return kLeaderNode;
   return target_named(fault, vehicle, table, "node", *name);
 }
@@ -217,13 +220,41 @@ void check_cross_link(const Fault& fault, const TomlTable& table, const Vehicle&
     table.fail("side", "only computers are on the cross-link, so side must name some of them and not all");
 }
 
+std::optional<Trigger> read_trigger(const TomlTable& table, const Vehicle& vehicle) {
+  constexpr std::size_t kLongestMark = 200;
+  if (table.find("after") == nullptr) {
+    for (const std::string_view key : {"nth", "delay_ms"}) {
+      if (table.find(key) != nullptr) table.fail(key, fmt::format("{} needs after = {{...}}", key));
+    }
+    return std::nullopt;
+  }
+  if (table.flag("at_power_on").value_or(false)) table.fail("after", "give either after or at_power_on");
+  const TomlTable event = table.table("after").titled("after");
+  event.allow_only({Trigger::kKindNames.begin(), Trigger::kKindNames.end()});
+  const std::vector<std::string> keys = event.keys_in_file_order();
+  if (keys.size() != 1) table.fail("after", "after names one event, such as {reached = \"armed\"}");
+  const Trigger trigger{static_cast<Trigger::Kind>(std::ranges::find(Trigger::kKindNames, keys[0]) -
+                                                   Trigger::kKindNames.begin()),
+                        event.text(keys[0]).value(), table.integer("nth", 1, 1'000'000'000).value_or(1),
+                        table.long_time("delay_ms", 1ms).value_or(0ns)};
+  if (trigger.kind == Trigger::Kind::submit &&
+      std::ranges::count(vehicle.streams, trigger.name, &Stream::name) == 0)
+    table.fail("after", "no stream is named " + toml_string(trigger.name));
+  if (trigger.kind == Trigger::Kind::view && trigger.name != Trigger::kShrinks &&
+      trigger.name != Trigger::kGrows)
+    table.fail("after", R"(a view either "shrinks" or "grows")");
+  if (trigger.kind == Trigger::Kind::reached && trigger.name.size() > kLongestMark)
+    table.fail("after", fmt::format("a mark's name has at most {} bytes", kLongestMark));
+  return trigger;
+}
+
 Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   table.require({"kind"});
   Fault fault;
   fault.kind = read_kind(table, "kind").value_or(fault.kind);
   fault.segment = read_segment(table, fault.kind, vehicle);
   const Grammar grammar = grammar_of(fault);
-  Keys allowed{"kind", "at_ms", "at_power_on", "every_ms"};
+  Keys allowed{"kind", "at_ms", "at_power_on", "every_ms", "after", "nth", "delay_ms"};
   std::ranges::copy(grammar.required, std::back_inserter(allowed));
   std::ranges::copy(grammar.optional, std::back_inserter(allowed));
   const TomlTable named =
@@ -236,6 +267,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
     if (table.find("at_ms") != nullptr) table.fail("at_ms", "give either at_ms or at_power_on");
     fault.at = kAtPowerOn;
   }
+  fault.after = read_trigger(table, vehicle);
   fault.every = table.long_time("every_ms", 1ms, 10us);
   fault.length = table.long_time("for_ms", 1ms);
   fault.node = read_node(fault, table, vehicle);
@@ -286,7 +318,7 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
     return fault.segment ? vehicle.name_of({*fault.segment, node}) : vehicle.nodes[node].name;
   };
   for_each_node(fault.nodes, [&](NodeId node) { names.push_back(name(node)); });
-  const std::string special = fault.node == kAnyNode ? "any" : "leader";
+  const std::string special = fault.node == kAnyNode ? "any" : fault.node == kThatNode ? "that" : "leader";
 
   put(fault.ends.has_value(), "ends", toml_string(name_of(fault.ends.value_or(fault.kind))));
   put(fault.node != kNoNode, "node", toml_string(fault.node < kMaxNodes ? name(fault.node) : special));
@@ -322,7 +354,7 @@ std::string word_value(std::string_view key, std::string_view value) {
   const char* end = value.data() + value.size();
   const bool numeric = !value.empty() && std::from_chars(value.data(), end, number).ptr == end;
   const bool list = key == "side" || key == "seen_by" || key == "nodes" || (key == "rejected_by" && !numeric);
-  if (value.starts_with('[') || value.starts_with('"')) return std::string(value);
+  if (value.starts_with('[') || value.starts_with('{') || value.starts_with('"')) return std::string(value);
   if (list) {
     std::vector<std::string> names;
     for (const auto name : std::views::split(value, ',')) names.emplace_back(name.begin(), name.end());
@@ -375,6 +407,11 @@ std::string fault_text(std::span<const std::string> words) {
   return out;
 }
 
+std::string to_toml(const Trigger& event) {
+  return fmt::format("{{{} = {}}}", Trigger::kKindNames.at(static_cast<std::size_t>(event.kind)),
+                     toml_string(event.name));
+}
+
 std::string to_toml(const Fault& fault, const Vehicle& vehicle) {
   const Grammar grammar = grammar_of(fault);
   std::string out = fmt::format("kind = \"{}\"\n", name_of(fault.kind));
@@ -385,6 +422,11 @@ std::string to_toml(const Fault& fault, const Vehicle& vehicle) {
   }
   if (fault.at < 0ns) out += "at_power_on = true\n";
   if (fault.at > 0ns) out += fmt::format("at_ms = {}\n", toml_time(fault.at, 1ms));
+  if (const std::optional<Trigger>& after = fault.after) {
+    out += fmt::format("after = {}\n", to_toml(*after));
+    if (after->nth != 1) out += fmt::format("nth = {}\n", after->nth);
+    if (after->delay != 0ns) out += fmt::format("delay_ms = {}\n", toml_time(after->delay, 1ms));
+  }
   if (fault.every) out += fmt::format("every_ms = {}\n", toml_time(*fault.every, 1ms));
   return out;
 }

@@ -24,4 +24,7 @@ std::string fault_text(std::span<const std::string> words);
 std::string to_toml(const Scenario& scenario, const Vehicle& vehicle);
 std::string to_toml(const Fault& fault, const Vehicle& vehicle);
 
+// The value of `after`.
+std::string to_toml(const Trigger& event);
+
 }  // namespace kestrel::vehicle

@@ -304,7 +304,9 @@ std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
     if (const auto& passed = verdict.passed_limit)
       line += fmt::format(" The run was past a stated limit: at {}, {}.", millis(passed->at), passed->limit);
   } else if (!verdict.program_failures.empty()) {
-    line = fmt::format("The program of {} failed.", verdict.program_failures.front().node);
+    const record::ProgramFailure& first = verdict.program_failures.front();
+    line = first.cause == record::kUnfired ? "A fault of the scenario was never tried."
+                                           : fmt::format("The program of {} failed.", first.node);
   } else if (claimed == 0) {
     line = fmt::format("{} makes none of these promises.", info.protocol);
   } else if (claimed != std::ssize(verdict.findings) && unjudged.empty()) {
@@ -389,6 +391,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   summary["dropped"] = Json::array();
   for (const record::Gap& gap : verdict.dropped)
     summary["dropped"].push_back({{"from_s", seconds(gap.from)}, {"to_s", seconds(gap.to)}});
+  summary["reached"] = verdict.end.reached;
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;
@@ -409,6 +412,8 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     breached |= finding.breaches != 0;
   }
   text += '\n';
+  for (const auto& [name, count] : verdict.end.reached)
+    text += fmt::format("The mark {:?} was reached {} time{}.\n", name, count, count == 1 ? "" : "s");
   if (const std::vector<std::string> silent = silent_streams(info.vehicle, verdict); !silent.empty()) {
     const std::size_t named = std::min<std::size_t>(silent.size(), 12);
     text +=
@@ -420,7 +425,8 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
                         info.vehicle.nodes[node].name);
   });
   for (const record::ProgramFailure& failure : verdict.program_failures) {
-    text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
+    text += fmt::format("{}: {}\n", failure.cause == record::kUnfired ? "NOT TRIED" : "PROGRAM FAILED",
+                        failure.text());
     breached = true;
   }
   if (!verdict.dropped.empty()) {
