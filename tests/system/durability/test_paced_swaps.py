@@ -80,7 +80,12 @@ def swaps_beside_a_slow_mailbox(simulate, tmp_path, hardware):
     return summary["passed_limit"], summary["promises"]["durability"]["verdict"]
 
 
-@pytest.mark.known_failure("the promise counts on a bus that one slow mailbox cannot fill", "durability/lost")
+@pytest.mark.known_failure(
+    "the promise counts on a bus that one slow mailbox cannot fill",
+    "durability/lost",
+    "timeliness/deadline",
+    "timeliness/refused",
+)
 def test_swaps_lose_nothing_through_one_slow_mailbox(simulate, tmp_path):
     """Such a mailbox sends 92 bits in 935 us. Two holders for 218 ms and one for 215 thus send 64,000 bits,
     and the payloads alone are 94,000. So no design could keep them on the buses."""

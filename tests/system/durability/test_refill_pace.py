@@ -221,11 +221,16 @@ def parts_of(kestrel, tmp_path, *arguments):
 
 
 def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, tmp_path):
-    """c2 dies at 429 ms while it sends. Its disk comes back empty, which makes those entries scarce."""
-    files = files_of("swaps-paused-holder")
-    parts = parts_of(kestrel, tmp_path, *files, "--seed", 2)
-    assert [sender for at, sender in parts if at < 429][-1] == "c2"
-    assert min(at for at, sender in parts if at > 429 and sender != "c2") < 445
+    """c2 dies while it sends, by 429 ms. Its disk comes back empty, which makes those entries scarce."""
+    vehicle, scenario = files_of("swaps-paused-holder")
+    sent_ms, sender = [
+        one for one in parts_of(kestrel, tmp_path, vehicle, scenario, "--seed", 2) if one[0] < 429
+    ][-1]
+    assert sender == "c2"
+    dies_ms = round(sent_ms + 0.2, 3)
+    (tmp_path / "aimed.toml").write_text(scenario.read_text().replace("429.18", str(dies_ms)))
+    parts = parts_of(kestrel, tmp_path, vehicle, tmp_path / "aimed.toml", "--seed", 2)
+    assert min(at for at, sender in parts if at > dies_ms and sender != "c2") < dies_ms + 15.8
     assert losses(summary_of(tmp_path / "run")) == []
 
 
