@@ -143,9 +143,12 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   bound.removal = std::max(bound.removal, next.bound.removal);
   bound.protect = next.bound.protect;
   require(next.bound == bound, "[bound] has changed, other than by a longer removal_ms or in protect");
-  require(next.hardware == earlier.hardware, "[hardware] has changed");
+  Hardware hardware = earlier.hardware;
+  hardware.cross_link_kbit_s = next.hardware.cross_link_kbit_s;
+  require(next.hardware == hardware, "[hardware] has changed, other than in cross_link_mbit_s");
   Vehicle merged = earlier;
   merged.bound = bound;
+  merged.hardware = hardware;
   merged.proof = next.proof;
   merged.plant = next.plant;
   carry_classes(merged, earlier, next);

@@ -26,6 +26,11 @@ NodeSet RefillPace::fit() const {
   return context_->situation.rejoin_clock().runs ? health.correct & ~health.bad_disks & ~health.leaving : 0;
 }
 
+const vehicle::Vehicle& RefillPace::vehicle_now() const {
+  const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(context_->situation.now()));
+  return part != context_->parts.end() && part->second.vehicle ? *part->second.vehicle : context_->vehicle;
+}
+
 NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry) {
   running_ = false;
   if (replaced_ == 0) return 0;
@@ -59,7 +64,7 @@ NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double b
   const NodeSet owed = replaced_ & fit_ & neglected & ~late_;
   running_ = owed != 0;
   const double bytes = static_cast<double>(entries) * bytes_of_an_entry;
-  const std::optional<Nanos> linked_since = link_.overdue(context_->vehicle, since_, situation.now(), bytes);
+  const std::optional<Nanos> linked_since = link_.overdue(vehicle_now(), since_, situation.now(), bytes);
   if (owed == 0) return whole;
   if (copied_at_ != kNever &&
       situation.now() > since_ + std::chrono::seconds(1) + (copied_at_ - since_) * 5 / 4) {

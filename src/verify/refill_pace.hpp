@@ -27,6 +27,8 @@ class RefillPace {
  private:
   // Those that could be refilled now.
   [[nodiscard]] NodeSet fit() const;
+  // A later resume may have added a link, or changed its rate.
+  [[nodiscard]] const vehicle::Vehicle& vehicle_now() const;
   // `although`: why it should have been whole.
   void report(NodeSet nodes, const Copies& copies, Nanos since, const std::string& although);
 

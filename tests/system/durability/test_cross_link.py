@@ -178,6 +178,24 @@ def test_a_retention_limit_is_taken_over_and_a_resume_goes_on(kestrel, linked, t
     assert refill_ms(summary_of(tmp_path / "run"), 6) < 60
 
 
+def test_a_resume_may_add_or_remove_the_link_and_each_part_is_judged_by_its_own(
+    kestrel, six, linked, tmp_path
+):
+    run = tmp_path / "run"
+    parts = (
+        (six, 3, [swap("fc-a", 700)]),
+        (linked(), 0.3, [swap("fc-b", 100), on_link("noise", 0, frame_error_rate=0.01)]),
+        (six, 0.1, []),
+    )
+    for whole, (vehicle, seconds, faults) in zip((1, 2, 2), parts):
+        scenario = write_scenario(tmp_path, seconds, *faults)
+        kestrel("run", vehicle, scenario, "--in-process", "--out", run, *["--resume"] * run.exists())
+        judged = json.loads(kestrel("check", run, "--json").stdout)["refills"]
+        assert judged["whole"] == whole and judged["slowest_us"] > 1_500_000
+    kestrel("replay", run, "--in-process", "--out", tmp_path / "again")
+    kestrel("diff", run, tmp_path / "again")
+
+
 def test_status_shows_the_link_and_its_faults(kestrel, binary, linked, tmp_path):
     arguments = "run", linked(), "--duration", 3600, "--out", tmp_path / "run"
     with Running(binary, arguments, tmp_path / "run", tmp_path / "log") as run:
