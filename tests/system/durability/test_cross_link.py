@@ -7,6 +7,7 @@ import pytest
 from running import Running, eventually
 from runs import json_lines, summary_of
 from sketches import crash, fault, write_scenario
+from stored import gather, spread
 
 COMPUTERS = "fc-a", "fc-b", "fc-c"
 
@@ -50,6 +51,15 @@ def test_the_example_loses_nothing_on_real_processes_and_has_the_same_history_in
     assert refill_ms(summary, 3) < 60
     assert (summary["passed_limit"], summary["refused_from_correct"], summary["late"]) == (None, 0, 0)
     assert summary["promises"]["durability"]["verdict"] == "held"
+
+
+def test_computers_on_other_machines_have_the_same_history(kestrel, binary, linked, tmp_path):
+    swapped = "--inject", '{kind="crash", node="fc-b", at_ms=60, restart_after_ms=5, disk="empty"}'
+    spread(binary, linked(), tmp_path, *swapped)
+    gather(tmp_path)
+    kestrel("run", linked(), "--duration", 0.1, *swapped, "--in-process", "--out", tmp_path / "here")
+    kestrel("diff", tmp_path / "run", tmp_path / "here")
+    assert refill_ms(summary_of(tmp_path / "run")) < 30
 
 
 def test_a_link_with_nothing_to_copy_changes_no_history(kestrel, six, linked, tmp_path):
