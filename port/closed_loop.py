@@ -28,13 +28,23 @@ def build(kestrel: Path, scratch: Path) -> Path:
     (scratch / "vehicle_tables.hpp").write_text(output(kestrel, "plan", VEHICLE, "--vehicle"))
     sources = [source for folder in (*FOLDERS, "src/firmware") for source in (ROOT / folder).rglob("*.cpp")]
     with ThreadPoolExecutor(4) as pool:
-        objects = list(pool.map(partial(compile_one, scratch), [PORT / "closed_loop.cpp", *sources]))
+        objects = list(
+            pool.map(partial(compile_one, scratch), [PORT / "closed_loop.cpp", PORT / "linked.cpp", *sources])
+        )
     firmware = scratch / "computer.elf"
     output(*COMPILE, *PLACE, "-Wl,-e,play_tape", *objects, "-o", firmware)
     output("arm-none-eabi-objcopy", "-O", "binary", firmware, firmware.with_suffix(".bin"))
-    if banned := re.findall(HEAP_OR_EXCEPTIONS, output("arm-none-eabi-nm", "--defined-only", firmware)):
+    linked = scratch / "linked.elf"
+    output(*COMPILE, *PLACE, "-Wl,-e,play_tape,-u,fly_linked", *objects, "-o", linked)
+    if banned := re.findall(
+        HEAP_OR_EXCEPTIONS, output("arm-none-eabi-nm", "--defined-only", firmware, linked)
+    ):
         raise SystemExit(f"the firmware needs a heap or exceptions: {banned}")
     return firmware
+
+
+def flash_bytes(firmware: Path) -> int:
+    return sum(map(int, output("arm-none-eabi-size", firmware).split()[6:8]))
 
 
 def record(recorder: Path) -> tuple[bytes, list[bytes]]:
@@ -64,7 +74,8 @@ def main() -> None:
     tape, calls = record(built / "record_tape")
     with tempfile.TemporaryDirectory() as scratch:
         firmware = build(built / "kestrel", Path(scratch))
-        text, data, _ = map(int, output("arm-none-eabi-size", firmware).split()[6:9])
+        flash = flash_bytes(firmware)
+        sizes = {"flash_bytes": flash, "cross_link_bytes": flash_bytes(firmware.with_stem("linked")) - flash}
         processor = Processor(firmware, counts=False)
     processor.core.mem_map(TAPE, END - TAPE)
     processor.core.mem_write(TAPE, tape)
@@ -81,7 +92,7 @@ def main() -> None:
         at += len(call)
     if at != written:
         raise SystemExit("the application makes more calls on Arm")
-    print(json.dumps({"calls": len(calls), "tape_bytes": len(tape), "flash_bytes": text + data}))
+    print(json.dumps({"calls": len(calls), "tape_bytes": len(tape)} | sizes))
 
 
 if __name__ == "__main__":

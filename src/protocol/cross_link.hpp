@@ -36,7 +36,7 @@ class CrossLink {
 // a link that has nothing to copy changes nothing on the buses.
 class LinkEnd {
  public:
-  // Before Stack::start.
+  // Before Stack::start, with the rate that the vehicle declares. It traps without one.
   virtual void connect(CrossLink& link, std::int64_t bits_a_second) = 0;
   // The bytes may be anything, and need last only for the call.
   virtual void on_datagram(Nanos now, ByteSpan datagram) = 0;

@@ -120,6 +120,7 @@ def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["calls"] > 100
+    assert 4000 < json.loads(result.stdout)["cross_link_bytes"] < 16_000
 
 
 def test_a_vehicle_with_programs_is_measured(root, binary):

@@ -6,6 +6,7 @@ namespace kestrel::protocol::core {
 constexpr int kFlushesOfChunks = 4;
 
 void LinkedComputer::connect(CrossLink& link, std::int64_t bits_a_second) {
+  if (bits_a_second <= 0) __builtin_trap();
   timing_ = LinkTiming(context_.plan, bits_a_second);
   port_.connect(link);
   puller_.review();
