@@ -130,7 +130,7 @@ Nanos LinkedComputer::flush_chunks() {
   if (context_.now < due) return due;
   flushed_at_ = context_.now;
   alarmed_ = true;
-  journal_.flush();
+  journal_.flush_aside();
   if (std::exchange(unflushed_end_, 0) > backlog().first)
     is_disk_needed() ? journal_.rush() : journal_.hurry();
   return kNever;
