@@ -129,6 +129,17 @@ def test_a_refill_keeps_the_promised_pace_of_the_link(simulate, linked, tmp_path
     assert refill_ms(summary) < (1500 if mbit_s < 2 else 400)
 
 
+@pytest.mark.parametrize("mbit_s", [0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 100])
+def test_the_disks_are_counted_at_once_whichever_medium_ends_the_refill(kestrel, linked, tmp_path, mbit_s):
+    """A slow link shares the work with the buses. Otherwise the next lists would come 4 s after the last."""
+    scenario = write_scenario(tmp_path, 2, swap("fc-a", 500))
+    traced = kestrel("run", linked(mbit_s), scenario, "--in-process", "--trace", "--out", tmp_path / "run")
+    whole_us = 1000 * (500 + refill_ms(summary_of(tmp_path / "run")))
+    lines = (line.split() for line in (traced.stdout + traced.stderr).splitlines())
+    lists_us = [float(words[0]) for words in lines if words[4:5] in (["reply"], ["pressing_reply"])]
+    assert any(whole_us - 15_000 < at < whole_us + 400_000 for at in lists_us)
+
+
 def test_one_batch_serves_two_new_disks(simulate, linked, tmp_path):
     vehicle, carried = linked(source="vehicles/kestrel-9.toml"), []
     for swaps in [swap("fc-b", 4000)], [swap("fc-b", 4000), swap("dh-a", 4000.3)]:
