@@ -23,6 +23,26 @@ The account is `copies/atlas`. It reads maps, which are the lists that the buses
 
 A disk that is replaced after ten minutes of Kestrel-9 is whole in 2.74 s, with a process for each node, and no message is late. Its 29 MB need 2.3 s at 100 Mbit/s.
 
+The plans are those of `experiments/refill/fresh.py`, from seed 9300000, which no tuning had used. The refill on the buses was still 0.7.0's.
+
+| plans, with 100 Mbit/s | count | lose | late rejoin | needless restart |
+| --- | --- | --- | --- | --- |
+| Each swap as soon as the link's refill allows | 4,009 | 0 | 3 | 3 |
+| Each swap at the buses' promised pace | 3,994 | 0 | 3 | 2 |
+
+Those six plans break a promise without the link too. A seventh excludes a correct computer only with it, in a burst 0.8 s after a swap, which was not traced. Of the second row's plans, 700 with reboots, cuts, pauses or power cycles were played again with a bad link. Losses past a limit are counted.
+
+| link | plans that lose | plans that refuse needlessly |
+| --- | --- | --- |
+| None | 27 | 25 |
+| It dies within 0.8 ms of one new disk's start | 10 | 9 |
+| It loses 95% of the datagrams | 22 | 23 |
+| It works for 0.25 ms in every 1 to 30 | 22 | 19 |
+| It has 0.5 Mbit/s | 15 | 9 |
+
+With the least rate that the promise covers, a refill took at most 1.14 times what the link needs for the log's bytes, where 2 is allowed. That was with messages of 0 to 256 bytes, three to nine computers, CAN FD and stock adapters.
+Of 3,800 campaign seeds (classic, stock, CAN FD and relentless), 40 failed with `--cross-link` and 50 without. None lost data or gave a wrong answer.
+
 ## Wrong guesses
 
 **That waking a computer more often is harmless.** At first each datagram ended the stack's sleep. An earlier call may begin a quiet sync, so that moved every run a little.
@@ -33,6 +53,11 @@ All 14 shipped vehicles have the same history with it and without.
 
 **That a fresh map is enough to silence the buses.** A flag that held for three maps' time gave a link of 0.5 Mbit/s 600 ms on credit, although it is slower than the bus. It also let a computer that hears nothing say that it lacks nothing.
 A map now gives the time that the link has really earned, and whom its sender hears.
+
+**That painting a map into the refill's table can only help.** The first map to show a hole that all had closed made its sender look like the only holder. A map now only ends needs.
+And when a map ended the last one, no round of lists followed, so holes stayed open and the next swap raised a false alarm. Only links slower than the bus showed that.
+
+**That a computer may sync chunks whenever it likes.** One that follows the log over the link always has a sync under way, and so announced up to 5 ms later. That cost one `accept` in 2,000 seeds. Those syncs now give way.
 
 **That the newest entries are the scarcest.** By maps of different ages they always look so, and a disk would chase them. A member counts as a holder of all that is newer than its map.
 
