@@ -94,7 +94,7 @@ if __name__ == "__main__":
         losers = [plan for plan in json.load(file) if plan["lost"] and not plan["past"]]
     for loser in losers:
         found = shares_of(sys.argv[1], loser)
-        by_cause[max(found.keys() - {"data", "first copies"}, key=found.get)].append((loser, found))
+        by_cause[max(found.keys() - {"data", "first copies"}, key=found.__getitem__)].append((loser, found))
     for cause, rows in sorted(by_cause.items(), key=lambda item: -len(item[1])):
         print(f"{cause}: {len(rows)} plans lose {sum(plan['lost'] for plan, _ in rows)} messages,", end=" ")
         print(f"and that takes {statistics.median(shares[cause] for _, shares in rows):.0%} in the median")

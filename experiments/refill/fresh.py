@@ -133,8 +133,10 @@ if sys.argv[1:2] == ["--show"]:
     paced.write(next(p for p in json.load(open(sys.argv[2])) if p["seed"] == int(sys.argv[3])), sys.argv[4])
     sys.exit()
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-for name, kind in dict(kestrel=os.path.abspath, first=int, count=int, result=str).items():
-    parser.add_argument(name, type=kind)
+parser.add_argument("kestrel", type=os.path.abspath)
+parser.add_argument("first", type=int)
+parser.add_argument("count", type=int)
+parser.add_argument("result")
 parser.add_argument("--pace", type=float, default=1)
 parser.add_argument("--sides", type=lambda text: text.split(","), default=paced.SIDES)
 parser.add_argument("--turns", type=int, default=0)
