@@ -133,7 +133,7 @@ if sys.argv[1:2] == ["--show"]:
     paced.write(next(p for p in json.load(open(sys.argv[2])) if p["seed"] == int(sys.argv[3])), sys.argv[4])
     sys.exit()
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-parser.add_argument("kestrel", type=os.path.abspath)
+parser.add_argument("kestrel", type=lambda path: os.path.abspath(str(path)))
 parser.add_argument("first", type=int)
 parser.add_argument("count", type=int)
 parser.add_argument("result")

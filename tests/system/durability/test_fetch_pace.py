@@ -68,7 +68,7 @@ class Reader(kestrel.Application):
         if entry.position % 20 == 0:
             print("got", self.node.now_ns // kestrel.MS, flush=True)
     def on_fetch_done(self):
-        self.fetching = self.node.replay(0, 200)
+        self.fetching = self.node.replay({first}, {first} + 200)
 
 kestrel.run(Reader())
 """
@@ -80,12 +80,12 @@ kestrel.run(Reader())
     ids=["restart", "cut"],
 )
 def test_a_reader_that_comes_back_in_a_refill_starves_no_other(kestrel, environment, tmp_path, mishap):
-    program = tmp_path / "reader.py"
-    program.write_text(READER.format(python=sys.executable))
-    program.chmod(0o755)
+    for name, first in ("a", 0), ("b", 1000):  # so that no page serves both
+        (tmp_path / f"{name}.py").write_text(READER.format(python=sys.executable, first=first))
+        (tmp_path / f"{name}.py").chmod(0o755)
     streams = [stream(f"imu{i}", "imu", 1) for i in range(5)]
     vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], *streams)
-    readers = "".join(f'[[node]]\nname = "{name}"\nprogram = ["{program}"]\n' for name in "ab")
+    readers = "".join(f'[[node]]\nname = "{name}"\nprogram = ["{tmp_path / name}.py"]\n' for name in "ab")
     vehicle.write_text(vehicle.read_text() + readers)
     swap = crash("c2", 5000, restart_after_ms=50, disk="empty")
     kestrel(
