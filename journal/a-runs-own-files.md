@@ -18,7 +18,8 @@ A campaign also hashed its programs once, and started them by their paths. A pro
 
 Programs may write their results in the working directory, so what a run has written is kept by its seed.
 
-The campaign's first start of the programs is still in the real directory. What they make only once, such as a table, is then there for every run. The price is that each run sees that one earlier start.
+At first the campaign's trial start of the programs stayed in the real directory, so that a program could signal through it. That was wrong: every run then found the files of that start,
+and a bug in a first boot passed every seed. The limit was also 256 entries at first, and `os.walk` does not enter the link that stood for a larger folder.
 
 ## Programs that change
 

@@ -89,9 +89,7 @@ Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& f
   }
   const os::HeldFolder held(folder);
   if (shard.count == 1) remove_abandoned_runs(folder);
-  Scratch first(folder);
-  first.in_real_directory = !options.workforce.pool;  // what they made there would be missed by its workers
-  suite.start_programs_first(first);
+  suite.start_programs_first(folder);
   refuse_if_changed(suite.changed_program());
   const auto began = std::chrono::steady_clock::now();
   const auto period = isatty(STDERR_FILENO) != 0 ? 2s : 15s;

@@ -50,7 +50,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   options.folder = fs::path(folder) / "run";
   std::optional<WorkingCopy> copy;
   const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
-  if (has_programs(job.vehicle) && !scratch.in_real_directory) {
+  if (has_programs(job.vehicle)) {
     fs::current_path(copy.emplace(fs::path(folder) / "working").path());
     ::setenv("PWD", copy->path().c_str(), 1);
   }

@@ -16,7 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // Each run pays for these. What does not fit is linked, and so can still be read.
-constexpr std::size_t kMostEntries = 256;
+constexpr std::size_t kMostEntries = 2000;
+constexpr std::size_t kMostCopies = 256;
 constexpr std::uintmax_t kLargestCopy = 1 << 20;
 constexpr std::uintmax_t kMostCopiedBytes = 8 << 20;
 
@@ -60,8 +61,8 @@ void WorkingCopy::copy_contents(const fs::path& top) {
   const auto copy_file_of = [&](const fs::directory_entry& file) {
     std::error_code failed;
     const std::uintmax_t size = file.file_size(failed);
-    if (failed || size > std::min(kLargestCopy, bytes_left) || (size == 0 && links_blank_files) ||
-        !may_be_written(file) || provenance::is_code(file))
+    if (failed || copies_.size() == kMostCopies || size > std::min(kLargestCopy, bytes_left) ||
+        (size == 0 && links_blank_files) || !may_be_written(file) || provenance::is_code(file))
       return false;
     const fs::path copy = copy_of(file);
     if (!copy_file(file, copy, failed)) {

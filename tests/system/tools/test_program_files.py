@@ -26,8 +26,8 @@ def test_each_run_has_its_own_working_directory(here, heater, tmp_path, path):
     (tmp_path / "state").mkdir()
     scenario = write_scenario(tmp_path, 0.1, crash("heater", 30, restart_after_ms=10))
     here(*CAMPAIGN[:2], scenario, *CAMPAIGN[2:], "--out", "out")
-    assert (tmp_path / path).read_text() == "x"  # from the campaign's own first start
-    assert [(tmp_path / f"out/files/seed-{seed}" / path).read_text() for seed in range(1, 5)] == ["xxx"] * 4
+    assert not (tmp_path / path).exists()
+    assert [(tmp_path / f"out/files/seed-{seed}" / path).read_text() for seed in range(1, 5)] == ["xx"] * 4
     assert not list((tmp_path / "out").glob("running-*"))
 
 
@@ -46,7 +46,8 @@ def test_a_run_reads_whatever_the_real_directory_leads_to(here, heater, tmp_path
         "link": 5,
         "crowded/../../above": 5,
     }
-    heater("pass", f"assert all(len(open(name).read()) == size for name, size in {sizes}.items())")
+    walk = "assert sum(len(names) for _, _, names in os.walk('crowded/..')) > 300"
+    heater("pass", f"{walk}\nassert all(len(open(name).read()) == size for name, size in {sizes}.items())")
     here("campaign", "../vehicle.toml", *CAMPAIGN[2:], "--out", "out", cwd=tmp_path / "desk")
     assert not (tmp_path / "desk/out/files").exists()
 
