@@ -263,9 +263,9 @@ inline void SegmentWriter::on_segment(const can::Event& event, Nanos now) {
 inline void SegmentWriter::take(const std::optional<SegmentMailbox::Outcome>& outcome) {
   using enum SegmentMailbox::Outcome::Kind;
   Command* one = outcome ? find(outcome->position) : nullptr;
-  if (one == nullptr || outcome->kind == withdrawn) return;
+  if (one == nullptr || outcome->kind == withdrawn || (outcome->kind == unseen && gives_up_)) return;
   one->loaded = true;
-  if (outcome->kind == unknown) {
+  if (outcome->kind != sent) {
     one->tried = true;
   } else if (!one->fate || !mapping_of(*one).repeat) {
     one->fate = one->tried && !mapping_of(*one).repeat ? Fate::uncertain : Fate::written;

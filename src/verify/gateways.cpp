@@ -48,14 +48,34 @@ void Gateways::blame(const Segment& segment, Promise promise, const char* check,
                       });
 }
 
-bool Gateways::is_calm(const Segment& segment, Nanos since) const {
+Nanos Gateways::slack(Nanos wait) const {
+  constexpr int kTimerSlackBits = 300;
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  return kTimerSlackBits * vehicle.bit_time() + 2 * vehicle.hardware.reaction + vehicle.hardware.jitter +
+         std::chrono::ceil<Nanos>(wait * 3e-6 * vehicle.hardware.clock_ppm);
+}
+
+bool Gateways::is_calm_but_for_links(const Segment& segment, Nanos since) const {
   const Situation& situation = context_->situation;
   const NodeSet nodes = plan_of(segment).gateway_nodes();
-  const auto stayed = [&](const Gateway& one) { return one.member_since < since; };
-  return tells_ && !segment.cable_fault.since(since) && !segment.outage.since(since) &&
+  const auto stayed = [&](const Gateway& one) { return one.member_since < since && !one.cut.since(since); };
+  return keeps_log_ && !segment.cable_fault.since(since) && !segment.outage.since(since) &&
          std::ranges::any_of(segment.gateways, stayed) &&
          context_->timely(plan_of(segment).reports, since, situation.now()) &&
          (situation.timeline().throughout(since, situation.now()).unhindered & nodes) == nodes;
+}
+
+bool Gateways::is_calm(const Segment& segment, Nanos since) const {
+  return is_calm_but_for_links(segment, since) &&
+         std::ranges::none_of(segment.gateways, [&](const Gateway& one) { return one.cut.since(since); });
+}
+
+bool Gateways::has_one_sound_gateway(const Segment& segment, Nanos since) const {
+  return segment.crashed_at < since && !segment.errors.since(since) && is_calm_but_for_links(segment, since);
+}
+
+bool Gateways::is_faultless(const Segment& segment, Nanos since) const {
+  return has_one_sound_gateway(segment, since) && is_calm(segment, since);
 }
 
 Nanos Gateways::told_until(const Segment& segment, bool at_end) const {
@@ -160,9 +180,7 @@ void Gateways::take_first(Segment& segment, const Delivered& delivered, bool is_
   if (report.kind != vehicle::SegmentReport::Kind::gap || report.count == 0 ||
       report.lane >= plan.mappings.size())
     return;
-  const StreamId stream = plan.mappings[report.lane].stream;
-  segment.readings[stream].gaps.emplace_back(at, report.count);
-  figures_of(stream).in_gaps += report.count;
+  take_gap(segment, plan.mappings[report.lane].stream, report.count, at);
 }
 
 void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
@@ -184,7 +202,9 @@ void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
       tally->second.given = at;
     }
     const auto command = std::ranges::lower_bound(segment.commands, position, {}, &Command::position);
-    if (command != segment.commands.end() && command->position == position) command->late |= entry.late;
+    if (command == segment.commands.end() || command->position != position) continue;
+    command->late |= entry.late;
+    if (!command->sent) command->given = at;
   }
 }
 
@@ -197,7 +217,7 @@ void Gateways::on_fault(const record::Fault& fault) {
     for (std::size_t station = 0; Gateway & gateway : segment.gateways) {
       if (fault.node != plan_of(segment).gateways[station++] && fault.kind != power_cycle) continue;
       if (fault.kind == crash || fault.kind == power_cycle) {
-        gateway = {};
+        gateway = {.cut = gateway.cut};
         segment.crashed_at = fault.at;
       }
       if (fault.kind == restart) gateway.going = false;
@@ -213,9 +233,14 @@ void Gateways::on_fault(const record::Fault& fault) {
 
 // A gateway on a flatsat records its short stalls as pauses on its segments.
 void Gateways::take_fault(Segment& segment, const record::Fault& fault) {
-  (withholds_frames(fault.kind == FaultKind::repair ? fault.ends : fault.kind) ? segment.cable_fault
-                                                                               : segment.errors)
+  const FaultKind kind = fault.kind == FaultKind::repair ? fault.ends : fault.kind;
+  const bool is_of_link =
+      fault.node < segment.gateways.size() && (kind == FaultKind::link_down || kind == FaultKind::bus_off);
+  (is_of_link               ? segment.gateways[fault.node].cut
+   : withholds_frames(kind) ? segment.cable_fault
+                            : segment.errors)
       .add(fault);
+  segment.burst_frames += fault.kind == FaultKind::burst ? fault.frames : 0;
   if (fault.kind == FaultKind::pause && fault.node < segment.gateways.size() && fault.until != kNever)
     segment.gateways[fault.node].stalled_until =
         std::max(segment.gateways[fault.node].stalled_until, fault.until);
@@ -230,9 +255,16 @@ void Gateways::on_segment(const record::SegmentLine& line) {
   if ((line.senders & ~plan.device_stations()) != 0 && !segment.tallies.contains(key_of(line.frame)))
     follow_log(kNever);
   if (line.kind == Kind::end) return void(segment.ended_at = line.at);
-  segment.busy +=
-      line.kind == Kind::error ? line.at - line.since : can::wire_length(line.frame) * plan.bit_time();
-  if (line.kind == Kind::error) return segment.errors.add(line.at);
+  const Nanos start =
+      line.kind == Kind::error ? line.since : line.at - can::wire_length(line.frame) * plan.bit_time();
+  note_idle(segment, start);
+  segment.idle_since = line.at;
+  segment.busy += line.at - start;
+  if (line.kind == Kind::error && segment.burst_frames > 0) {
+    --segment.burst_frames;
+    segment.errors.add(line.at);
+  }
+  if (line.kind == Kind::error) return;
   const auto mapping = std::ranges::find_if(plan.mappings, [&](const vehicle::Mapping& one) {
     return context_->vehicle.streams[one.stream].is_carried_by(line.frame);
   });

@@ -67,10 +67,12 @@ class Gateways {
     Nanos no_room_at = kLongAgo;  // too fast for a gateway to catch up
     Nanos delivered_at = kLongAgo;
     Nanos emptied_at = kLongAgo;
+    Nanos prompt_at{};           // a frame was last submitted in its turn
+    std::int64_t countable = 0;  // how many more gaps may count: two for each frame that is not delivered
     bool overflowed = false;
 
     KESTREL_SAVED(pending, passed, skipped, gaps, last_lost, submitted_at, turn, too_fast_at, no_room_at,
-                  delivered_at, emptied_at, overflowed);
+                  delivered_at, emptied_at, prompt_at, countable, overflowed);
   };
   // A command without a fate.
   struct Command {
@@ -79,11 +81,12 @@ class Gateways {
     StreamId stream = 0;
     Nanos given{};
     Nanos busy_before{};  // Segment::busy
+    Nanos passed_over{};  // for so long the segment was idle, though nothing kept it back
     bool late = false;    // at some gateway
     bool sent = false;
     bool overtaken = false;
 
-    KESTREL_SAVED(position, frame, stream, given, busy_before, late, sent, overtaken);
+    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, late, sent, overtaken);
   };
   // The commands that make one and the same frame, which the segment cannot tell apart.
   struct Tally {
@@ -97,10 +100,11 @@ class Gateways {
     StreamId stream = 0;
     Nanos given{};
     NodeSet on_time_at = 0;  // stations
-    bool uncertain = false;  // some are
+    std::int64_t dropped = 0;
+    std::int64_t received = 0;  // successes that all its devices heard
 
     KESTREL_SAVED(commands, least, most, acknowledged, succeeded, restored, position, stream, given,
-                  on_time_at, uncertain);
+                  on_time_at, dropped, received);
   };
   // An identifier whose newest command has `repeat`.
   struct SetPoint {
@@ -109,14 +113,6 @@ class Gateways {
     Nanos overwritten_at = kNever;
 
     KESTREL_SAVED(wanted, position, overwritten_at);
-  };
-  struct Gateway {
-    Nanos member_since = kNever;
-    Nanos stalled_until = kLongAgo;
-    int stalled_frames = 0;
-    bool going = false;
-
-    KESTREL_SAVED(member_since, stalled_until, stalled_frames, going);
   };
   // When faults of some kinds were last in force.
   struct Trouble {
@@ -127,6 +123,15 @@ class Gateways {
     void add(Nanos at) { until = std::max(until, at); }
     [[nodiscard]] bool since(Nanos at) const { return lasting > 0 || until >= at; }
     KESTREL_SAVED(until, lasting);
+  };
+  struct Gateway {
+    Nanos member_since = kNever;
+    Nanos stalled_until = kLongAgo;
+    int stalled_frames = 0;
+    Trouble cut{};  // of its link to the segment
+    bool going = false;
+
+    KESTREL_SAVED(member_since, stalled_until, stalled_frames, cut, going);
   };
   using Key = std::pair<std::uint64_t, can::Bytes>;
   struct Segment {
@@ -143,11 +148,15 @@ class Gateways {
     Nanos crashed_at = kLongAgo;
     Nanos silenced_at = kLongAgo;  // a report could last have been held up
     Nanos busy{};                  // in all
+    Nanos idle_since{};
+    Nanos forgotten_at = kNever;  // when the newest command was delivered whose tally is gone
+    int burst_frames = 0;         // that an injected burst has yet to destroy
     Nanos ended_at = kNever;
     bool served = false;  // the view has a gateway
 
     KESTREL_SAVED(id, gateways, readings, commands, tallies, set_points, newest_written, cable_fault, outage,
-                  errors, crashed_at, silenced_at, busy, ended_at, served);
+                  errors, crashed_at, silenced_at, busy, idle_since, forgotten_at, burst_frames, ended_at,
+                  served);
   };
 
   void start_afresh();
@@ -162,6 +171,13 @@ class Gateways {
   void judge(bool at_end);
   // Nothing but errors in frames and one gateway's crash has happened since then.
   [[nodiscard]] bool is_calm(const Segment& segment, Nanos since) const;
+  // Nor even those.
+  [[nodiscard]] bool is_faultless(const Segment& segment, Nanos since) const;
+  // Nothing has, but that one of a pair may have lost its link to the segment.
+  [[nodiscard]] bool has_one_sound_gateway(const Segment& segment, Nanos since) const;
+  [[nodiscard]] bool is_calm_but_for_links(const Segment& segment, Nanos since) const;
+  // How far a gateway's timer for so long a wait may be out.
+  [[nodiscard]] Nanos slack(Nanos wait) const;
   // Whatever has been due since before then must have been told.
   [[nodiscard]] Nanos told_until(const Segment& segment, bool at_end) const;
   [[nodiscard]] const vehicle::Segment& plan_of(const Segment& segment) const {
@@ -175,8 +191,9 @@ class Gateways {
   void check_pace(Segment& segment, NodeId station, const record::Event& submit);
   void take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest);
   [[nodiscard]] bool has_twin(const Readings& readings, StreamId stream, const Frame& frame) const;
+  void take_gap(Segment& segment, StreamId stream, std::uint32_t count, Nanos at);
   void judge_readings(Segment& segment, bool at_end);
-  void judge_loss(Segment& segment, StreamId stream, const Frame& frame);
+  void judge_loss(Segment& segment, StreamId stream, const Frame& frame, bool is_stuck);
 
   // In gateways_commands.cpp.
   static Key key_of(const can::Frame& frame);
@@ -185,6 +202,9 @@ class Gateways {
   void settle(Segment& segment, record::Position through, vehicle::Fate fate, Nanos at);
   void settle(Segment& segment, const Command& command, vehicle::Fate fate, Nanos at);
   [[nodiscard]] bool had_its_chance(const Segment& segment, const Command& command) const;
+  void note_idle(Segment& segment, Nanos until);
+  void check_wait(Segment& segment, const Command& command);
+  void forget_tallies(Segment& segment);
   void hear_command(Segment& segment, const record::SegmentLine& line);
   void check_write(Segment& segment, Tally& tally, const record::SegmentLine& line);
   void check_count(Segment& segment, const can::Frame& frame, Nanos at);

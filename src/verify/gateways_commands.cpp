@@ -13,6 +13,10 @@ constexpr std::int64_t kAnyNumber = 1 << 20;
 // A stalled gateway's controller may write any command later still.
 constexpr std::size_t kTalliesRemembered = 1024;
 
+bool is_through_linux(const vehicle::Vehicle& vehicle, const record::SegmentLine& line) {
+  return line.receivers == 0 && vehicle.hardware.is_stock();
+}
+
 }  // namespace
 
 Gateways::Key Gateways::key_of(const can::Frame& frame) {
@@ -50,14 +54,39 @@ void Gateways::settle(Segment& segment, record::Position through, Fate fate, Nan
     settle(segment, segment.commands.front(), fate, at);
 }
 
-// The segment worked, and had room for it.
+// A command waits for nothing else than its licence and the segment.
+void Gateways::note_idle(Segment& segment, Nanos until) {
+  const Nanos since = std::exchange(segment.idle_since, std::max(segment.idle_since, until)) + slack({});
+  if (since >= until || segment.commands.empty() || segment.commands.back().sent) return;
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const vehicle::Segment& plan = plan_of(segment);
+  const Nanos licence =
+      tells_ ? vehicle.licence_wait(plan, vehicle.deadline(vehicle.streams[plan.reports])) : Nanos{0};
+  for (Command& one : segment.commands) {
+    const Nanos from = std::max(since, one.given + licence + slack({}));
+    if (!one.sent)
+      one.passed_over += std::max(std::min(until, one.given + plan.command_timeout) - from, Nanos{0});
+  }
+}
+
+void Gateways::check_wait(Segment& segment, const Command& command) {
+  const vehicle::Segment& plan = plan_of(segment);
+  if (command.passed_over <= kLongestSilenceBits * plan.bit_time() || command.late ||
+      !is_faultless(segment, command.given - context_->vehicle.longest_command_wait(plan)))
+    return;
+  blame(segment, Promise::no_silent_failure, "command-lost", command.given,
+        fmt::format("the command at position {} was not written, though the segment was idle",
+                    command.position));
+}
+
+// Its timeout cannot have passed with the segment too busy for it, or without a gateway that can write.
 bool Gateways::had_its_chance(const Segment& segment, const Command& command) const {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const vehicle::Segment& plan = plan_of(segment);
   const Nanos since = command.given - vehicle.longest_command_wait(plan);
   const Nanos silence = segment.errors.since(since) ? kLongestSilenceBits * plan.bit_time() : Nanos{0};
-  return !command.late && is_calm(segment, since) &&
-         segment.busy - command.busy_before + silence < plan.command_timeout / 2;
+  return !command.late && (segment.busy - command.busy_before + silence < plan.command_timeout / 2 ||
+                           context_->situation.now() < command.given + plan.command_timeout / 2);
 }
 
 void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos at) {
@@ -69,9 +98,19 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
         fmt::format("the command {} at position {} was told to be {}, {}", wire::format_frame(command.frame),
                     command.position, record::name_of(fate, vehicle::kFateNames), why));
   };
-  const bool is_owed = fate != Fate::written && had_its_chance(segment, command) &&
-                       (fate == Fate::dropped || !segment.errors.since(since));
-  if (is_owed && (fate == Fate::dropped || segment.crashed_at < since))
+  note_idle(segment, at);
+  check_wait(segment, command);
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  const vehicle::Segment& plan = plan_of(segment);
+  const bool had_room = tells_ && fate != Fate::written && had_its_chance(segment, command);
+  const bool is_owed =
+      had_room && is_calm(segment, since) && (fate == Fate::dropped || !segment.errors.since(since));
+  // A hand-over takes a report, and the heir's licence.
+  const Nanos report = std::max(vehicle.deadline(vehicle.streams[plan.reports]), vehicle.report_gap(plan));
+  const bool has_time_to_hand_over =
+      plan.command_timeout > std::max(vehicle.bound.removal, plan.least_timeout()) + 6 * report;
+  if ((is_owed && (fate == Fate::dropped || segment.crashed_at < since)) ||
+      (had_room && fate == Fate::dropped && has_time_to_hand_over && has_one_sound_gateway(segment, since)))
     fail(Promise::no_silent_failure, "command-lost", "though the segment was free and a gateway at work");
   if (command.overtaken && fate == Fate::written)
     fail(Promise::order, "command-order", "but came after a later one");
@@ -83,7 +122,7 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
   tally.least += is_once ? 1 : 0;
   if (fate == Fate::dropped || (is_once && !mapping.repeat))
     tally.most -= most_writes(command.stream) - (is_once ? 1 : 0);
-  tally.uncertain |= fate == Fate::uncertain;
+  tally.dropped += fate == Fate::dropped ? 1 : 0;
   if (tells_) figures_of(command.stream).fates[static_cast<std::size_t>(fate)] += 1;
   if (tally.acknowledged < tally.least) {
     tally.least = tally.acknowledged;
@@ -98,6 +137,10 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
 
 void Gateways::check_count(Segment& segment, const can::Frame& frame, Nanos at) {
   Tally& tally = segment.tallies[key_of(frame)];
+  if (tally.dropped == tally.commands && std::exchange(tally.acknowledged, 0) != 0 && tally.succeeded == 0) {
+    blame(segment, Promise::agreement, "command-not-due", at,
+          fmt::format("{} was acknowledged, though it is told to be dropped", wire::format_frame(frame)));
+  }
   if (tally.succeeded <= tally.most) return;
   blame(segment, Promise::agreement, tally.most == 0 ? "command-not-due" : "command-repeated", at,
         fmt::format("{} was written {} times, where the log allows {}", wire::format_frame(frame),
@@ -108,10 +151,14 @@ void Gateways::check_count(Segment& segment, const can::Frame& frame, Nanos at) 
 void Gateways::hear_command(Segment& segment, const record::SegmentLine& line) {
   const bool by_gateway = (line.senders & ~plan_of(segment).device_stations()) != 0;
   const auto tally = segment.tallies.find(key_of(line.frame));
+  const bool may_be_forgotten =
+      by_gateway && segment.forgotten_at != kNever &&
+      (is_through_linux(context_->vehicle, line) ||
+       segment.gateways[lowest(line.senders)].stalled_until >= segment.forgotten_at);
   if (tally != segment.tallies.end()) {
     ++tally->second.acknowledged;
-    if (by_gateway) check_write(segment, tally->second, line);
-  } else if (by_gateway && segment.tallies.size() < kTalliesRemembered) {
+    by_gateway ? check_write(segment, tally->second, line) : check_count(segment, line.frame, line.at);
+  } else if (by_gateway && !may_be_forgotten) {
     blame(segment, Promise::agreement, "command-not-due", line.at,
           fmt::format("{} was written, which is no command of the log's", wire::format_frame(line.frame)));
   }
@@ -138,6 +185,10 @@ void Gateways::check_write(Segment& segment, Tally& tally, const record::Segment
     command->sent = true;
     figures.slowest = std::max(figures.slowest, line.at - command->given);
   }
+  const NodeSet devices = plan.devices_of(*plan.mapping_of(tally.stream));
+  tally.received += line.receivers == 0 || (line.receivers & devices) == devices ? 1 : 0;
+  if (!tells_ && keeps_log_ && !repeat && tally.received > tally.commands)
+    fail(Promise::agreement, "command-repeated", "a second time, and nobody was told");
   if (!tells_) return;
 
   if ((line.senders & tally.on_time_at) == 0)
@@ -145,8 +196,7 @@ void Gateways::check_write(Segment& segment, Tally& tally, const record::Segment
   // Nothing stops a stalled gateway's controller, or Linux.
   const Nanos longest = vehicle.longest_command_wait(plan);
   const Nanos overdue = tally.given + longest + longest / 50 + plan.least_timeout() / 4;
-  const bool is_real = line.receivers == 0 && vehicle.hardware.is_stock();
-  if (!repeat && !is_real && line.at > overdue &&
+  if (!repeat && !is_through_linux(vehicle, line) && line.at > overdue &&
       segment.gateways[lowest(line.senders)].stalled_until < tally.given)
     fail(Promise::agreement, "command-not-due", "after its time was up");
   const Nanos since = tally.given - longest;
@@ -168,11 +218,15 @@ void Gateways::judge_commands(Segment& segment, bool at_end) {
   const Nanos now = context_->situation.now();
   const Nanos longest = vehicle.longest_command_wait(plan_of(segment));
   const Nanos told = told_until(segment, at_end);
+  if (segment.ended_at >= now) note_idle(segment, now - can::Waveform::kBits * plan_of(segment).bit_time());
   // Where no fates are told, it forgets a command after a while.
-  const Nanos overdue = tells_ ? told - longest : now - longest - vehicle.hardware.deadline_recovery();
+  const Nanos overdue = tells_   ? told - longest
+                        : at_end ? kNever
+                                 : now - longest - vehicle.hardware.deadline_recovery();
   for (; !segment.commands.empty() && segment.commands.front().given < overdue;
        segment.commands.pop_front()) {
     const Command& command = segment.commands.front();
+    check_wait(segment, command);
     if (tells_) {
       blame(segment, Promise::no_silent_failure, "command-untold", command.given,
             fmt::format("the command at position {} has got no fate", command.position));
@@ -182,22 +236,37 @@ void Gateways::judge_commands(Segment& segment, bool at_end) {
     const bool is_open = !segment.commands.empty() && segment.commands.front().position <= newest.position;
     if (is_open || newest.overwritten_at >= told - longest) continue;
     const Nanos at = std::exchange(newest.overwritten_at, kNever);
+    const auto is_cut = [&](const Gateway& one) { return one.cut.since(at); };
     const auto stayed = [&](const Gateway& one) { return one.member_since < at && !one.going; };
-    if (!segment.cable_fault.since(at) && !segment.errors.since(at) &&
-        std::ranges::any_of(segment.gateways, stayed)) {
+    if (!segment.cable_fault.since(at) && std::ranges::none_of(segment.gateways, is_cut) &&
+        !segment.errors.since(at) && std::ranges::any_of(segment.gateways, stayed)) {
       blame(segment, Promise::order, "command-stale", at,
             fmt::format("an older command overwrote {}, which was not written again",
                         wire::format_frame(newest.wanted)));
     }
   }
-  if (segment.tallies.size() < 2 * kTalliesRemembered) return;
+  if (segment.tallies.size() >= 2 * kTalliesRemembered) forget_tallies(segment);
+}
+
+// The newest of each stream stays, since it may be a set point that is written again.
+void Gateways::forget_tallies(Segment& segment) {
   std::vector<record::Position> positions;
-  for (const auto& [key, tally] : segment.tallies) positions.push_back(tally.position);
-  std::ranges::nth_element(positions, positions.end() - kTalliesRemembered);
+  std::map<StreamId, record::Position> newest;
+  for (const auto& [key, tally] : segment.tallies) {
+    positions.push_back(tally.position);
+    newest[tally.stream] = std::max(newest[tally.stream], tally.position);
+  }
+  const auto oldest_kept = positions.end() - kTalliesRemembered;
+  std::ranges::nth_element(positions, oldest_kept);
   const record::Position kept =
-      std::min(positions.end()[-std::ptrdiff_t{kTalliesRemembered}],
-               segment.commands.empty() ? ~record::Position{0} : segment.commands.front().position);
-  std::erase_if(segment.tallies, [&](const auto& one) { return one.second.position < kept; });
+      std::min(*oldest_kept, segment.commands.empty() ? *oldest_kept : segment.commands.front().position);
+  Nanos forgotten_at = kLongAgo;
+  std::erase_if(segment.tallies, [&](const auto& one) {
+    const bool goes = one.second.position < std::min(kept, newest[one.second.stream]);
+    forgotten_at = goes ? std::max(forgotten_at, one.second.given) : forgotten_at;
+    return goes;
+  });
+  if (forgotten_at != kLongAgo) segment.forgotten_at = forgotten_at;
 }
 
 }  // namespace kestrel::verify

@@ -9,14 +9,7 @@ namespace {
 
 constexpr std::size_t kMostPending = 2 * vehicle::kMostWaitingReadings;
 constexpr std::size_t kMostPassed = 256;
-constexpr int kTimerSlackBits = 300;
 constexpr int kSlowestGain = 40;  // one part in so many: a gateway that catches up more slowly may skip
-
-// How far a gateway's timer for so long a wait may be out.
-Nanos slack(const vehicle::Vehicle& vehicle, Nanos wait) {
-  return kTimerSlackBits * vehicle.bit_time() + 2 * vehicle.hardware.reaction + vehicle.hardware.jitter +
-         std::chrono::ceil<Nanos>(wait * 3e-6 * vehicle.hardware.clock_ppm);
-}
 
 Nanos gap_of(const vehicle::Stream& stream) { return stream.min_gap.value_or(stream.period); }
 
@@ -32,11 +25,12 @@ void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
   for (NodeId station = 0; station < segment.gateways.size(); ++station) {
     Gateway& gateway = segment.gateways[station];
     if (!contains(line.receivers, station) || line.at >= segment.ended_at) continue;
-    const bool stalled = line.at <= gateway.stalled_until + (is_real ? slack(vehicle, {}) : Nanos{0});
+    const bool stalled = line.at <= gateway.stalled_until + (is_real ? slack({}) : Nanos{0});
     gateway.stalled_frames = stalled ? gateway.stalled_frames + 1 : 0;
     if (!stalled || (!is_real && gateway.stalled_frames <= vehicle.hardware.rx_queue / 2))
       frame.witnesses |= only(station);
   }
+  readings.countable += 2;
   if (frame.sent) ++figures_of(mapping.stream).offered;
 
   // It is no new frame if it is another station's line of the same, or a retransmission with a counter.
@@ -59,7 +53,7 @@ void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
   if (is_real && frame.witnesses != 0) ++figures_of(mapping.stream).offered;
 
   const Nanos gap = gap_of(vehicle.streams[mapping.stream]);
-  if (line.at < readings.turn + (is_real ? slack(vehicle, {}) : 2 * vehicle.hardware.jitter))
+  if (line.at < readings.turn + (is_real ? slack({}) : 2 * vehicle.hardware.jitter))
     readings.too_fast_at = line.at;
   if (line.at < readings.turn + gap + gap / kSlowestGain) readings.no_room_at = line.at;
   if (line.at >= readings.turn) readings.turn = std::max(line.at, readings.turn + gap);
@@ -79,8 +73,18 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
   const vehicle::Stream& stream = vehicle.streams[mapping->stream];
   const Nanos last = std::exchange(segment.readings[mapping->stream].submitted_at.at(station), submit.at);
   const Gateway& gateway = segment.gateways[station];
-  if (submit.at >= last + gap_of(stream) - slack(vehicle, gap_of(stream)) || gateway.member_since > last ||
-      gateway.going || submit.at >= segment.ended_at || gateway.stalled_until + slack(vehicle, {}) >= last)
+  Readings& readings = segment.readings[mapping->stream];
+  const auto newest_first = std::views::reverse(readings.pending);
+  const auto frame = std::ranges::find(newest_first, submit.data, &Frame::data);
+  const Nanos since = readings.prompt_at - gap_of(stream) - vehicle.bound.removal;
+  if (frame == newest_first.end() || submit.at <= frame->at + gap_of(stream) + 2 * slack(gap_of(stream))) {
+    readings.prompt_at = submit.at;
+  } else if (tells_ && is_faultless(segment, since)) {
+    blame(segment, Promise::no_silent_failure, "reading-held", frame->at,
+          fmt::format("a reading of {} was submitted only at {}", stream.name, millis(submit.at)));
+  }
+  if (submit.at >= last + gap_of(stream) - slack(gap_of(stream)) || gateway.member_since > last ||
+      gateway.going || submit.at >= segment.ended_at || gateway.stalled_until + slack({}) >= last)
     return;
   blame(segment, Promise::agreement, "reading-too-soon", submit.at,
         fmt::format("{} submitted a reading of {} within min_gap_ms of the last", context_->name(submit.node),
@@ -95,6 +99,7 @@ void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry,
   Readings& readings = segment.readings[stream];
   Crossings& figures = figures_of(stream);
   ++figures.crossed;
+  readings.countable = std::max<std::int64_t>(readings.countable - 2, 0);
   readings.delivered_at = at;
   // Only a node that had stalled has this position, and later ones have been judged.
   const auto skipped = std::ranges::find(readings.skipped, entry.data, &Frame::data);
@@ -133,6 +138,21 @@ bool Gateways::has_twin(const Readings& readings, StreamId stream, const Frame& 
                             &Frame::data) != 0;
 }
 
+// After a fault a gateway may also count a frame that the other then passes on, or guess at an overrun.
+void Gateways::take_gap(Segment& segment, StreamId stream, std::uint32_t count, Nanos at) {
+  Readings& readings = segment.readings[stream];
+  readings.gaps.emplace_back(at, count);
+  figures_of(stream).in_gaps += count;
+  readings.countable -= count;
+  const Nanos since = at - 4 * context_->vehicle.hardware.deadline_recovery();
+  if (readings.countable < 0 && is_calm(segment, since) && segment.crashed_at < since) {
+    blame(segment, Promise::agreement, "gap-not-due", at,
+          fmt::format("a gap of {} counts {} frames, which is more than were lost",
+                      context_->vehicle.streams[stream].name, count));
+  }
+  readings.countable = std::max<std::int64_t>(readings.countable, 0);
+}
+
 void Gateways::judge_readings(Segment& segment, bool at_end) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const Nanos told = told_until(segment, at_end);
@@ -142,7 +162,7 @@ void Gateways::judge_readings(Segment& segment, bool at_end) {
         told - 2 * vehicle.deadline(vehicle.streams[stream]) - gap_of(vehicle.streams[stream]);
     for (; !readings.skipped.empty(); readings.skipped.pop_front()) {
       if (readings.skipped.front().at < until) {
-        judge_loss(segment, stream, readings.skipped.front());
+        judge_loss(segment, stream, readings.skipped.front(), false);
       } else if (tells_ && readings.skipped.size() <= kMostPending) {
         break;
       }
@@ -151,13 +171,13 @@ void Gateways::judge_readings(Segment& segment, bool at_end) {
     if (readings.delivered_at >= until || !readings.skipped.empty()) continue;
     for (Frame& frame : readings.pending) {
       if (frame.at >= until) break;
-      if (!std::exchange(frame.judged, true)) judge_loss(segment, stream, frame);
+      if (!std::exchange(frame.judged, true)) judge_loss(segment, stream, frame, true);
     }
     if (readings.pending.empty()) readings.gaps.clear();
   }
 }
 
-void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame) {
+void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame, bool is_stuck) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   Readings& readings = segment.readings[stream];
   const auto fail = [&](std::string_view why) {
@@ -179,6 +199,8 @@ void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame)
       !(has_crashed && (is_twin || readings.no_room_at >= since)))
     return fail("though the device kept its pace and a gateway was at work");
   if (is_twin) return;
+  if (is_stuck && has_one_sound_gateway(segment, since))
+    return fail("nor any later one, though a gateway heard them");
   while (!readings.gaps.empty() &&
          (readings.gaps.front().first < frame.at || readings.gaps.front().second == 0))
     readings.gaps.pop_front();

@@ -331,3 +331,23 @@ def test_a_long_hand_over_keeps_every_reading(fly):
     taken_at = next(line["t"] for line in history if line["ev"] == "submit" and "via" in line)
     assert sum(100_000 < line["t"] < taken_at for line in frames(history, "181")) > 32
     assert_all_crossed(history)
+
+
+def test_a_command_is_not_dropped_if_the_link_fails_just_before_its_acknowledgement(fly):
+    nodes, stream = NODES.replace('["gw-a", "gw-b"]', '["gw-a"]'), TORQUE + "period_ms = 900, offset_ms = 50"
+    (written,) = frames(fly(stream, duration_s=0.1, nodes=nodes), "201")
+    kept = 0
+    for bits in range(7, 14):
+        history = fly(stream, cut("gw-a", (written["t"] - bits) / 1000), duration_s=0.2, nodes=nodes)
+        kept += any(not line["sent_by"] for line in frames(history, "201", "wheel"))
+        assert fates(history) != ["dropped"] or not frames(history, "201", "wheel")
+    assert kept
+
+
+@pytest.mark.parametrize(
+    "failure", [fault("crash", "gw-a", 100), cut("gw-a", 100)], ids=["crash", "link_down"]
+)
+def test_the_standby_does_both_jobs_within_two_removal_times(fly, failure):
+    history = fly(BOTH, failure, duration_s=0.2)
+    assert next(line["t"] for line in frames(history, "201") if line["sent_by"] == ["gw-b"]) < 140_000
+    assert next(line["t"] for line in delivered(history, "speed") if "via" in line) < 140_000

@@ -1,9 +1,10 @@
 """The checker catches each breach of what the gateways promise. Each test doctors one true history."""
 
 import json
+from pathlib import Path
 
 import pytest
-from pair import ONCE, PAIR, TORQUE, delivered, fates, fault, frames, scenario
+from pair import ONCE, PAIR, SPEED, TORQUE, delivered, fates, fault, frames, scenario
 
 KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
 
@@ -245,3 +246,66 @@ def test_the_checker_catches_a_loss_after_one_crash_though_it_is_uncertain(fly, 
     history = fly(TORQUE + RARE, fault("crash", "gw-a", 63.5), duration_s=0.2)
     assert fates(history) == ["uncertain"] and len(frames(history, "201")) == 1
     assert checks_failed_by([line for line in history if line["ev"] != "frame"]) == {"command-lost"}
+
+
+def test_the_checker_catches_a_loss_or_double_after_a_crash_in_mid_frame(fly, checks_failed_by):
+    (written,) = frames(fly(TORQUE + RARE, duration_s=0.2), "201")
+    history = fly(TORQUE + RARE, fault("crash", "gw-a", (written["t"] - 60) / 1000), duration_s=0.2)
+    assert fates(history) == ["uncertain"] and any(line["ev"] == "frame_error" for line in history)
+    assert checks_failed_by([line for line in history if line["ev"] != "frame"]) == {"command-lost"}
+    assert checks_failed_by([*history, write_of(history, 90_000)]) == {"command-repeated"}
+
+
+@pytest.mark.parametrize("at_us", [70_000, 200_000])
+def test_the_checker_catches_a_dropped_command_that_a_device_kept(fly, checks_failed_by, at_us):
+    history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
+    assert checks_failed_by([*history, write_of(history, at_us) | {"sent_by": []}]) == {"command-not-due"}
+
+
+def test_the_checker_catches_a_made_up_frame_after_many_commands(fly, checks_failed_by):
+    history = fly(TORQUE + "period_ms = 1", duration_s=2.5)
+    last = frames(history, "201")[-1]
+    made_up = last | {"t": last["t"] + 500, "frame": "201#DEADBEEFDEADBEEF"}
+    assert checks_failed_by([*history, made_up]) == {"command-not-due"}
+
+
+def test_the_checker_catches_a_command_that_waits_on_an_idle_segment(fly, checks_failed_by):
+    history = fly(TORQUE + RARE + ", repeat = true", duration_s=0.3)
+    next(line for line in history if line["ev"] == "frame")["t"] += 5000
+    for line in history:
+        line["t"] += 5000 if line.get("stream", "").startswith("wheels.report") else 0
+    assert checks_failed_by(history) == {"command-lost"}
+
+
+def test_the_checker_catches_a_drop_though_the_standby_could_write(fly, checks_failed_by):
+    history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
+    next(line for line in history if line["ev"] == "fault").update(kind="link_down", node="gw-a")
+    assert checks_failed_by(history) == {"command-lost"}
+
+
+def test_the_checker_catches_readings_that_are_held(fly, checks_failed_by):
+    history = fly(SPEED + "period_ms = 10", duration_s=0.2)
+    for line in history:
+        line["t"] += 20_000 if line["ev"] in ("submit", "deliver", "accept") else 0
+    assert checks_failed_by(history) == {"reading-held"}
+
+
+def test_the_checker_catches_a_gap_of_frames_that_were_delivered(fly, checks_failed_by):
+    history = fly(f"{SPEED}period_ms = 10}}, {{{TORQUE}{RARE}", duration_s=0.2)
+    licence = next(line for line in history if "report" in line)
+    resubmit(history, dict(licence), (KINDS.index("gap") | 500 << 45).to_bytes(8, "little").hex())
+    assert checks_failed_by(history) == {"gap-not-due"}
+
+
+@pytest.mark.parametrize("copies, check", [(0, "command-lost"), (2, "command-repeated")])
+def test_the_checker_catches_a_loss_or_double_in_a_history_of_0_7_0(
+    kestrel, history_of, tmp_path, copies, check
+):
+    stored = Path(__file__).with_name("old_commands")
+    history = [line for line in history_of(stored / "run") if line["t"] < 50_000]  # before any fault
+    written = [line for line in history if line["ev"] == "frame" and line["frame"].startswith("201")][1]
+    place = history.index(written)
+    history[place : place + 1] = [written] * copies
+    (tmp_path / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in history))
+    files = "--vehicle", stored / "vehicle.toml", "--history", tmp_path / "history.jsonl"
+    assert check in kestrel("check", *files, status=1).stdout
