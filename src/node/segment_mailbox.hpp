@@ -24,12 +24,7 @@ class SegmentMailbox {
  public:
   // How a command has left the mailbox.
   struct Outcome {
-    enum class Kind : std::uint8_t {
-      sent,
-      withdrawn,
-      unseen,  // its link may have failed just before an acknowledgement, which the other gateway then heard
-      unknown,
-    };
+    enum class Kind : std::uint8_t { sent, withdrawn, unknown };
     Position position = 0;
     Kind kind = Kind::withdrawn;
   };
@@ -74,18 +69,15 @@ class SegmentMailbox {
     if (event.kind == sent && event.frame == frame_) {
       step_ = Step::empty;
       failed_for_ = {};
-      is_unheard_ = false;
       return Outcome{outcome_.position, Outcome::Kind::sent};
     }
     if (event.kind == received && event.frame.arbitration_key() < frame_.arbitration_key()) {
       const Nanos length = can::worst_bits(static_cast<int>(event.frame.size()), event.frame.extended) * bit_;
       failed_for_ -= std::min(length, failing_for(now));
     }
-    if (event.kind == send_failed && event.unacknowledged && !std::exchange(is_unheard_, true))
-      outcome_.kind = std::max(outcome_.kind, Outcome::Kind::unseen);
-    // Devices may have kept that attempt, or the news of its success may have been lost.
-    if ((event.kind == send_failed && !event.unacknowledged) || event.kind == overrun)
-      outcome_.kind = Outcome::Kind::unknown;
+    // Devices may have kept that attempt, even one that seemed unacknowledged since the link had just failed.
+    // Or the news of its success may have been lost.
+    if (event.kind == send_failed || event.kind == overrun) outcome_.kind = Outcome::Kind::unknown;
     return std::nullopt;
   }
   // The node may have stalled, so it gives the controller's events a turn before it believes in an abort.
@@ -109,7 +101,6 @@ class SegmentMailbox {
   Nanos failed_for_{};
   Step step_ = Step::empty;
   SegmentId id_;
-  bool is_unheard_ = false;  // an attempt has gone unacknowledged since it last sent a frame
 };
 
 }  // namespace kestrel::node

@@ -69,6 +69,7 @@ class SegmentWriter {
   Nanos act(Nanos now, const Standing& standing);
 
  private:
+  static constexpr int kMostChanges = 3;
   static constexpr Nanos kLookAgain = std::chrono::milliseconds(1);  // at what no event tells it of
 
   void hear(const can::Frame& frame, Nanos now);
@@ -216,9 +217,14 @@ inline Wish SegmentWriter::wish(const Standing& standing) const {
     report.through = position;
     return true;
   };
-  if (forgotten_) tell(forgotten_->first, forgotten_->second);
-  const bool tells_all =
-      std::ranges::all_of(decided, [&](const Command& one) { return tell(one.position, *one.fate); });
+  // A report has one fate. If fates change faster than reports can go, it says less so as to keep up.
+  int changes = 0;
+  for (std::size_t place = 1; place < decided.size(); ++place)
+    changes += decided[place].fate != decided[place - 1].fate ? 1 : 0;
+  const bool folds = changes > kMostChanges;
+  if (forgotten_) tell(forgotten_->first, folds ? Fate::uncertain : forgotten_->second);
+  const bool tells_all = std::ranges::all_of(
+      decided, [&](const Command& one) { return tell(one.position, folds ? Fate::uncertain : *one.fate); });
   report.yields = gives_up_ && mailbox_.is_empty() && tells_all;
   if (report.yields) {
     // It takes its licence back, for all that it knows to be untouched.
@@ -263,9 +269,9 @@ inline void SegmentWriter::on_segment(const can::Event& event, Nanos now) {
 inline void SegmentWriter::take(const std::optional<SegmentMailbox::Outcome>& outcome) {
   using enum SegmentMailbox::Outcome::Kind;
   Command* one = outcome ? find(outcome->position) : nullptr;
-  if (one == nullptr || outcome->kind == withdrawn || (outcome->kind == unseen && gives_up_)) return;
+  if (one == nullptr || outcome->kind == withdrawn) return;
   one->loaded = true;
-  if (outcome->kind != sent) {
+  if (outcome->kind == unknown) {
     one->tried = true;
   } else if (!one->fate || !mapping_of(*one).repeat) {
     one->fate = one->tried && !mapping_of(*one).repeat ? Fate::uncertain : Fate::written;

@@ -140,8 +140,7 @@ void PlainBus::take_output() {
   }
   for (const wire::Report& report : output.reports) {
     if (report.event.kind == can::EventKind::received) take_frame(report);
-    // An error-passive controller raises no interrupt for these.
-    if (report.event.unacknowledged && report.event.state == can::ErrorState::active) tell_gateways(report);
+    if (report.event.unacknowledged) tell_gateways(report);
   }
   for (const wire::Hit& hit : output.hits) surroundings_.on_hit(hit);
   for (const wire::Kill& kill : output.kills) surroundings_.on_kill(kill);

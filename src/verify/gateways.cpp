@@ -204,6 +204,7 @@ void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
     const auto command = std::ranges::lower_bound(segment.commands, position, {}, &Command::position);
     if (command == segment.commands.end() || command->position != position) continue;
     command->late |= entry.late;
+    if (entry.late) segment.errors.add(at);
     if (!command->sent) command->given = at;
   }
 }

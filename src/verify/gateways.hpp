@@ -144,7 +144,7 @@ class Gateways {
     record::Position newest_written = 0;
     Trouble cable_fault{};  // that keeps frames from some stations
     Trouble outage{};       // of a gateway, but for a crash
-    Trouble errors{};       // in single frames
+    Trouble errors{};       // in single frames, and late commands
     Nanos crashed_at = kLongAgo;
     Nanos silenced_at = kLongAgo;  // a report could last have been held up
     Nanos busy{};                  // in all

@@ -103,13 +103,15 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const vehicle::Segment& plan = plan_of(segment);
   const bool had_room = tells_ && fate != Fate::written && had_its_chance(segment, command);
+  // A whole batch is uncertain if fates have changed faster than reports can go.
+  const Nanos batch_since = since - 2 * vehicle.hardware.report_interval();
   const bool is_owed =
       had_room && is_calm(segment, since) && (fate == Fate::dropped || !segment.errors.since(since));
   // A hand-over takes a report, and the heir's licence.
   const Nanos report = std::max(vehicle.deadline(vehicle.streams[plan.reports]), vehicle.report_gap(plan));
   const bool has_time_to_hand_over =
       plan.command_timeout > std::max(vehicle.bound.removal, plan.least_timeout()) + 6 * report;
-  if ((is_owed && (fate == Fate::dropped || segment.crashed_at < since)) ||
+  if ((is_owed && (fate == Fate::dropped || is_faultless(segment, batch_since))) ||
       (had_room && fate == Fate::dropped && has_time_to_hand_over && has_one_sound_gateway(segment, since)))
     fail(Promise::no_silent_failure, "command-lost", "though the segment was free and a gateway at work");
   if (command.overtaken && fate == Fate::written)

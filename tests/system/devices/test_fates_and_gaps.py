@@ -243,7 +243,7 @@ def test_splits_around_a_leave_double_no_command(fly, side):
         for count in 1, 2:
             history = fly(BOTH, *splits[:count], fault("leave", "gw-a", 100), duration_s=0.2)
             assert data(frames(history, "201")) == data(delivered(history, "torque"))
-            assert set(fates(history)) == {"written"}
+            assert fates(history).count("uncertain") <= 1
 
 
 @pytest.mark.parametrize("stream", [SPEED, PULSES], ids=["distinct", "equal"])
@@ -351,3 +351,17 @@ def test_the_standby_does_both_jobs_within_two_removal_times(fly, failure):
     history = fly(BOTH, failure, duration_s=0.2)
     assert next(line["t"] for line in frames(history, "201") if line["sent_by"] == ["gw-b"]) < 140_000
     assert next(line["t"] for line in delivered(history, "speed") if "via" in line) < 140_000
+
+
+def test_fates_that_change_faster_than_reports_go_still_all_come(fly):
+    nodes = NODES.replace('gateways = ["gw-a", "gw-b"]', 'command_timeout_ms = 5, gateways = ["gw-a"]')
+    flaps = (
+        'kind = "bus_down", segment = "wheels", stuck = "dominant", at_ms = 20, for_ms = 18, every_ms = 40'
+    )
+    history = fly(TORQUE + "period_ms = 10, repeat = true", flaps, duration_s=3, nodes=nodes)
+    told = [line for line in history if line.get("node") == "fc-b" and "report" in line]
+    for command in delivered(history, "torque"):
+        assert (
+            next(one["t"] for one in told if one["report"]["through"] >= command["pos"])
+            < command["t"] + 300_000
+        )

@@ -1,0 +1,56 @@
+# Gateways that the log decides
+
+## The problem
+
+A pair [handed over by silence](gateway-claims.md), and each fix added a rule. The checker had a copy of those rules, so it excused what they lost.
+`experiments/gateway_oracle.py` compares only the cable with the log. In 2,900 faulty runs of 0.7.0 it found a command written twice in 18, one lost untold in 280, and a reading lost untold in 294.
+
+## The design
+
+Each gateway has a stream of reports. `docs/devices.md` says what they do. These were the choices.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| What does an heir do with a licensed command that it has not heard? | It writes it, and tells `uncertain`. A stream can ask for `drop`. | Always drop, as the first prototype did: 63 of 300 plain crashes then cost a command. |
+| Do commands that may be written twice need a licence? | Yes. It confines `uncertain`, and so any double, to the last few milliseconds. The slowest command goes from 0.14 ms to 2.64 ms, and the load from 13.0% to 14.8%, as measured on the prototype. | None, which would keep 0.7.0's speed and make every inherited command `uncertain`. Not built. |
+| When is a licence asked for? | As soon as a command is delivered, so the analysis can treat the wait as jitter. | When the command is next, which leaves gaps in a backlog. |
+| Does the timeout run during a licence or a takeover? | No, up to a stated limit. | Yes: a timeout of 2 ms then drops commands without any fault. |
+| A babbler that stays in the view | The standby *takes* both jobs by a report, which makes open commands `uncertain`, so a report of the babbler's that is still under way changes nothing. `native` hands over by the same report. | Waiting for its removal, as the prototype did. With few commands that took 30 ms to over a second, or never came. |
+| Both gateways count the same lost frames | A gap has the sum of its frames' hashes, and the standby drops its own count if the sums agree. A babbling device's gaps are then exact. | Taking the other's count off, which hides frames if each was deaf at another time. Plain sums, which are twice the truth. |
+| Equal frames that the reader missed | The standby audits the reader's backlog at one position. | A hand-over at each suspicion, which moves jobs without any fault. |
+| Both submit, and every node drops copies | | Not built. It doubles the readings' load, and needs a stamp in each. |
+| How does the checker know that fates are due? | By the plan's identifiers in the record, a mark in a history, or on stock adapters a report at each join. | A report at every start. Two old tests showed that users would meet it in runs that have only readings. |
+
+## Measured
+
+`experiments/gateway_duel.py OLD NEW --bytes 8 --seed 900000 --seeds 1000`. Cells count runs. NEW is the first version that was merged.
+
+| faults | build | command doubled untold | doubled, and told | command lost untold | command not written | reading lost untold |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lost link as a gateway fails | 0.7.0 | 18 | 0 | 72 | 72 | 64 |
+| | reports | 0 | 14 | 0 | 64 | 0 |
+| Two to five at once | 0.7.0 | 5 | 0 | 212 | 212 | 84 |
+| | reports | 0 | 3 | 0 | 248 | 0 |
+
+More commands go unwritten than before: 661 against 364, and 2,001 against 1,694. That was not traced. One likely cause is that a deaf writer yields to a gateway that has just rejoined, and does not hold them.
+
+## What failed on the way
+
+- The prototype took a successful abort to mean that nobody had the frame. A device keeps one whose sender loses its link between the CRC and the acknowledgement. Doubting only the first unacknowledged attempt was not enough on a chattering cable, so now any attempt that gets that far makes its command uncertain.
+- A report has one fate. On a segment that flapped every 40 ms the fates fell 1.3 s behind, so a backlog of them is now told as one `uncertain`.
+- The audit first left 100 bit times of doubt around its position. A periodic device fell into that every time.
+- A standby that dropped retransmissions also dropped a babbler's equal frames, and its sum then never agreed.
+- A reader that got its job back submitted within `min_gap_ms` of its own last reading.
+- The checker took a joiner's lines in their order, and not the log's. A second reader (a model) then passed eight kinds of doctored history through it. Each now has a test.
+
+## Two old leads
+
+Commands that a split doubled during a leave came from an heir that guessed what lay beyond the cut. A leaver now yields, and says which it has written.
+A babbling gateway lost commands because nobody took over while it stayed in the view. On stock adapters a babbler also jams the bus, and commands that it makes late are still dropped, and told.
+
+## What is left
+
+- Equal frames without a `counter` can still be lost untold after two faults: 7 of 3,000 runs of early versions, with a quarter of the streams empty.
+- After a takeover in a device's long babble, the standby cannot know the overlap and counts it all again.
+- The history has the reports, but not the calls of `on_command` and `on_gap`. Only tests with programs check those.
+- A stored vehicle with nearly 2,000 streams and a segment opens, but has no room for the reports and is not run.
