@@ -46,13 +46,14 @@ class SegmentReader {
   // It is to yield as soon as it can.
   void shed() { gives_up_ = reads_; }
 
-  void on_segment(const can::Event& event, Nanos arrived, bool paired);
+  void on_segment(const can::Event& event, Nanos arrived);
   // Submits those that are due by then. Call after any of the above, and again at the time that it returns.
   Nanos act(Host& host, Nanos due_by, const Standing& standing);
 
  private:
   // By so much the stack lets a message come early, and so the one before it late.
   static constexpr int kLatenessBits = 100;
+  static constexpr int kShortestFrameBits = 47;
   static constexpr Nanos kLookAgain = std::chrono::milliseconds(1);  // at what no event tells it of
 
   // A reading of the other gateway's.
@@ -259,14 +260,17 @@ inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   slot.readings.lost.add_unknown(1);
 }
 
-inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived, bool paired) {
+inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
   for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
     const vehicle::Mapping& mapping = segment_.mappings[lane];
     ReadingLane& readings = slots_[lane].readings;
     if (mapping.command) continue;
-    // As many as the device can have sent at its pace.
-    if (event.kind == can::EventKind::overrun && (reads_ || !paired) && heard_at_ != kLongAgo)
-      readings.lost.add_unknown(static_cast<std::uint32_t>((arrived - heard_at_) / readings.gap() + 1));
+    // As many as the device can have sent: at its pace, or back to back if it has just broken that.
+    if (event.kind == can::EventKind::overrun && heard_at_ != kLongAgo) {
+      const Nanos shortest = kShortestFrameBits * segment_.bit_time();
+      const Nanos apart = readings.thinned_at() >= heard_at_ - readings.gap() ? shortest : readings.gap();
+      readings.lost.add_unknown(static_cast<std::uint32_t>((arrived - heard_at_) / apart + 1));
+    }
     if (event.kind != can::EventKind::received ||
         !vehicle_.streams[mapping.stream].is_carried_by(event.frame))
       continue;

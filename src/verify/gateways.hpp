@@ -67,7 +67,7 @@ class Gateways {
     Nanos no_room_at = kLongAgo;  // too fast for a gateway to catch up
     Nanos delivered_at = kLongAgo;
     Nanos emptied_at = kLongAgo;
-    Nanos prompt_at{};           // a frame was last submitted in its turn
+    Nanos prompt_at{};           // a frame was last submitted at once
     std::int64_t countable = 0;  // how many more gaps may count: two for each frame that is not delivered
     bool overflowed = false;
 

@@ -77,9 +77,10 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
   const auto newest_first = std::views::reverse(readings.pending);
   const auto frame = std::ranges::find(newest_first, submit.data, &Frame::data);
   const Nanos since = readings.prompt_at - gap_of(stream) - vehicle.bound.removal;
-  if (frame == newest_first.end() || submit.at <= frame->at + gap_of(stream) + 2 * slack(gap_of(stream))) {
-    readings.prompt_at = submit.at;
-  } else if (tells_ && is_faultless(segment, since)) {
+  const bool is_known = std::ranges::count(readings.pending, submit.data, &Frame::data) == 1;
+  if (is_known && submit.at <= frame->at + slack({})) readings.prompt_at = submit.at;
+  if (is_known && submit.at > frame->at + gap_of(stream) + 2 * slack(gap_of(stream)) && tells_ &&
+      is_faultless(segment, since)) {
     blame(segment, Promise::no_silent_failure, "reading-held", frame->at,
           fmt::format("a reading of {} was submitted only at {}", stream.name, millis(submit.at)));
   }
