@@ -1,0 +1,96 @@
+# Rulings on the changed tests and checks of 0.8.0
+
+A second reader, which is a model and wrote none of the changes, compared each changed test and check with 0.7.0's.
+It asked whether the new one is as strict, or whether [the promises](../docs/promises.md) themselves grant the change. Nothing else excuses a breach.
+[changed-tests](changed-tests.md) has the rulings on earlier releases.
+
+## The gateways' checker
+
+The new checker judges a pair from end to end, and its author listed six ways in which it is gentler. The diff showed more.
+The reader doctored true histories, and gave them to the checker. The first version passed them. The fifth and the last row were found by reading.
+
+| what passed | listed | ruling | now |
+| --- | --- | --- | --- |
+| A made-up frame, once 1,024 commands had gone before it | no | Refused. 0.7.0 caught it. | Caught |
+| A command that is told `dropped`, though its device kept the frame | no | Refused. A dropped command was never acknowledged. An outside check then found the gateway doing just that. | Caught |
+| A loss or a double after one crash in mid-frame, whose error frame counted as a second fault | no | Refused. One crash may lose or double nothing. | Caught |
+| Readings that are all submitted 400 ms late, with no fault | no | Refused. 0.7.0 caught it. | Caught |
+| A drop with no fault, on a segment that was busy for half of the timeout | no | Refused. Without faults all are `written`. | Idle time counts, unless a licence may outlast the timeout. |
+| A gap of 500 frames, with none lost | yes | Refused. A false gap is a wrong answer. | Caught, if it counts over twice the loss and there was no fault |
+| A history of 0.7.0 with a double, or with no command written at all | yes | Refused. A run's folder kept its stored findings, but its history passed. | Caught |
+| A pair that never hands over after a lost link, and says `dropped` | yes | Refused. | Caught |
+
+| what is still gentler | ruling |
+| --- | --- |
+| No rule says which gateway works. `reading-from-standby` is gone. | Granted. No promise names a gateway, and a double is caught. |
+| No rule says how fast a hand-over is. | Granted. A test holds it to two removal times. |
+| Equal frames without a `counter` need no gap. | Granted in so many words. |
+| After two faults, a command that is told `uncertain` may be lost or doubled. | Granted in so many words. |
+| Any fault in the 200 ms before a command excuses `uncertain`. A segment that is busy for half of the timeout excuses `dropped` after a fault. | Granted. All need be `written` only without faults. |
+| No rule says that a babbling device's newest frame is the one passed on. | Granted, as long as the gap counts the others. |
+
+## The gateways' tests
+
+The author's list of changed tests matches the diff.
+
+| change | ruling and why |
+| --- | --- |
+| Faults moved by 2 to 3 ms, or to the new time of a hand-over | As strict. A command now waits for its licence, and the faults follow it. |
+| Tests of two faults demand "never twice" only of `if_uncertain = "drop"` | Granted. They also demand that `"write"` loses none, and tells of each double. |
+| A frame that only the standby heard in a short cut is told as a gap, and not delivered | Granted by the promise of `on_gap`. It was an expected failure. |
+| A stalled standby has `rx_queue = 80` | As strict in what it asserts. The old stall now excludes the standby, which is a cost of the reports. |
+| A slow hand-over must come before 135 ms, and no longer after it | As strict, with the new test of a long hand-over. |
+| Splits around a leave allow one `uncertain` | Granted. The test is new, and still demands that each command is written once. |
+| Doctored histories fail under other names, and expected failures now pass | As strict, or stricter. |
+
+## The veto
+
+[The rule](assents.md) that only the assents of a majority end a dispute is not in this release. The reader looked in it for a dispute that never ends, and for wrong bytes after one misreading and one more fault.
+The table is about that rule and its tests. Its second row holds for the released core too.
+
+**The released probes excuse too much.** `is_known_to_fail` passes every wrong delivery after five kinds of second fault: a minority's split, an outage, a reader's bus-off, a reader's early cut and a babble.
+None of those needs the sender's assent. They are open faults of the product, as [the manual](../docs/corruption.md) says, and a probe that passes does not show that they are gone.
+
+| finding | ruling | now |
+| --- | --- | --- |
+| An 80 µs split let each computer's assent pass on one side only. None was sent again, so nothing was delivered for 390 ms and the group restarted. 0.7.0 passed. | Refused. | Cured: a computer assents again after a later round. All 24 aimed splits pass, of which 4 had failed. |
+| With up to three computers or slow software, one flip in the objection gets wrong bytes delivered, as in 0.7.0. The objection is sent again at once, but the readers' timer has run out. | Refused. A timer decides, and the cure needs no sender's assent: an error could start the wait again. | **Open** |
+| The probes excused a run in which no objection was sent in time. | Refused. | With the new rule they excuse only a reader that was cut off while one passed. |
+| The probes excuse any earlier fault of the sender, even if its veto then reached the reader. | Refused. | **Open** |
+| The probes aim nothing but a reader's cut at the objection or before it. | A gap, which hid the second row. | **Open.** With four or more computers, 186 such runs delivered nothing wrong. |
+| The mended split's sweep skips a frame that is read as one of a computer that has stood. 2 of 208 were delivered without that. | Refused. That computer is alive, so this should be an expected failure. | **Open** |
+| The brief split through the middle asks for an exclusion in over 40 of 60 runs, and not in each. | As strict. The old test stopped at its first breach, and 11 runs part no logs on 0.7.0 either. | |
+| A mutant of the waiver's wait is deleted, three are re-aimed and four are new. | As strict by reading. They were not run. | |
+
+## The rest
+
+| change | ruling and why |
+| --- | --- |
+| `tests/known_failures.toml` | Three lines are removed, one of them perhaps cured by chance. No figure has risen, and no seed has changed. |
+| `swaps-new-disk-flaps-slowly` is `over_ceiling`: an absence of 317 ms, for 283 | **A raised ceiling.** It is the price of kept data, for which the mark exists. Its 36 refusals are gone. |
+| `swaps-beside-full-disks-and-a-power-cycle` was to be `over_ceiling`: an accept after 253.2 ms, for 251.5 | Refused, since that kept no data. The mark is gone. Variants gave 247 to 262 ms, so it may be under its ceiling by chance. |
+| The refill's unit tests follow `Alarm`, and unfinished pages and a holder's crash are aimed by frames and not by time | As strict. The new sender still has under 16 ms. |
+| A campaign fails for a trigger that never fires only if that is so in every run | New, and so no gentler. The verdict counts such runs. A single `run` fails, as promised. |
+| Swaps through one slow mailbox are a new expected failure | It stands, with its arithmetic. |
+| The checkers, the adversary and the proof's watch ignore faults of the cross-link | Granted: those never leave the bound, and excuse nothing. The link's refill time is a further check. |
+| The campaigns' generators | They draw what they drew. Link faults and provocations are additions. |
+| The adversary's opening leaves the gateways' reports out of its pile-up | No gentler. No workload releases those. |
+| The pool's tests of the watch on lookups are deleted | **Gentler, with the watch itself.** A missing file that changes no compared run now passes, and the manual says so. The new tests cover campaigns and fleets. |
+| Other tests of the pool play their trick after the rehearsal, and counting programs use absolute paths | As strict. |
+| The test of addresses leaves out a C++ callback's locals | Narrower than its first form, which was new in this release. The fault is listed, and not cured. |
+
+## A removal after brief crosswise cuts
+
+A computer paused, and 11 ms later the buses were crosswise for 10 ms. The 46 nodes that stayed installed the view without it after 13 ms.
+A sensor on the other cable lost its membership, and so never did. The checker blames that sensor's view at the instant that the cuts end.
+
+**The checker is wrong.** In crosswise cuts any node may lose its membership as if cut off, and for 20 ms after a cut its deliveries have no deadline. A view is a delivery.
+A fix may excuse only a node that has delivered nothing on time since those cuts, and only for those 20 ms. To excuse every node would hide a slow removal.
+
+## Still open
+
+- The rows above that are marked open or refused. The checker's ruling on crosswise cuts is not built.
+- Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
+- A history does not show `on_command` or `on_gap`. The checker works them out from the reports, and only tests with programs see the calls.
+- A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.
+- `latest-stale` excuses a stream's last message if a retention limit has dropped it. The promise of Retention does not.
