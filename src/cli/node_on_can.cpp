@@ -88,8 +88,9 @@ int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehi
   if (signalled && is_from_outside(WTERMSIG(status)))
     std::raise(WTERMSIG(status));  // a crash of the whole node
   if (folder.times(life).refused != 0)
-    throw vehicle::InputError(
-        placement.node + " has a disk of another run, or another release, than the other computers have");
+    throw vehicle::InputError(placement.node +
+                              " is running elsewhere on this bus, or has a disk of another run, or another "
+                              "release, than the other computers have");
   const bool failed = status != 0 || folder.times(life).ended == 0;
   if (failed) {
     const std::string error = signalled

@@ -30,7 +30,7 @@ struct LifeTimes {
   std::uint64_t history_bytes = 0;  // the history is cut short if it has fewer
   std::uint64_t ended = 0;          // in good order, and then synced
   BootId boot{};
-  std::uint64_t refused = 0;  // it ended because its disk is another run's
+  std::uint64_t refused = 0;  // it ended because its disk is another run's, or it was running elsewhere
 };
 
 // What a node must know at its next start, whichever histories have been deleted, and how it stands now.

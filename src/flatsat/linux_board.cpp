@@ -9,14 +9,15 @@ constexpr Nanos kLookEvery = std::chrono::microseconds(500);
 }  // namespace
 
 LinuxBoard::LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-                       const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop,
-                       LinkSocket* link)
+                       const Disk& disk, IdentityGuard& identity, SegmentSockets& segments,
+                       LifeRecord& record, const StopSignal& stop, LinkSocket* link)
     : socket_(interface, hardware.rejoin_time() / 2),
       stop_(stop),
       jitter_(hardware.jitter),
       reaction_(hardware.reaction),
       pause_(pause),
       disk_(disk),
+      identity_(identity),
       segments_(segments),
       record_(record),
       link_(link),
@@ -116,12 +117,14 @@ void LinuxBoard::load(BusId /*bus*/, int /*mailbox*/, const can::Frame& frame) {
 }
 
 void LinuxBoard::write() {
+  identity_.serve(socket_);
   if (disk_.own.serve(socket_)) unwritten_ = unwritten_ && !socket_.write(handed_);
 }
 
 std::optional<can::Event> LinuxBoard::read() {
   std::optional<can::Event> event = socket_.read();
-  while (event && !disk_.own.passes(*event, socket_)) event = socket_.read();
+  while (event && !(identity_.passes(*event, socket_) && disk_.own.passes(*event, socket_)))
+    event = socket_.read();
   if (!event) return event;
   // The kernel's timestamps are late, and the stack's must not be.
   event->started = event->at = last_event_ = std::max(last_event_, event->at - jitter_);

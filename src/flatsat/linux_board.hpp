@@ -6,6 +6,7 @@
 
 #include "disk/disk_log.hpp"
 #include "firmware/linked_board.hpp"
+#include "flatsat/identity.hpp"
 #include "flatsat/lasting_fault.hpp"
 #include "flatsat/life_record.hpp"
 #include "flatsat/link_socket.hpp"
@@ -26,8 +27,8 @@ class LinuxBoard final : public firmware::LinkedBoard, can::Controllers {
  public:
   // To be kept from running for `pause` or more counts as one. `link` is null unless it has a cross-link.
   LinuxBoard(const socketcan::Interface& interface, const vehicle::Hardware& hardware, Nanos pause,
-             const Disk& disk, SegmentSockets& segments, LifeRecord& record, const StopSignal& stop,
-             LinkSocket* link);
+             const Disk& disk, IdentityGuard& identity, SegmentSockets& segments, LifeRecord& record,
+             const StopSignal& stop, LinkSocket* link);
 
   [[nodiscard]] can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos until) override;
@@ -56,6 +57,7 @@ class LinuxBoard final : public firmware::LinkedBoard, can::Controllers {
   Nanos reaction_;
   Nanos pause_;
   const Disk& disk_;
+  IdentityGuard& identity_;
   SegmentSockets& segments_;
   LifeRecord& record_;
   LinkSocket* link_;

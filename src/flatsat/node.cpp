@@ -48,7 +48,8 @@ Disk open_disk(OwnDisk& own, const vehicle::Vehicle& vehicle, NodeId self, LifeR
   return {own, medium, std::make_unique<disk::DiskLog>(medium, options)};
 }
 
-void require_segments(const Placement& placement, const vehicle::Vehicle& vehicle, NodeId self) {
+void require_segments(const Placement& placement, const socketcan::Interface& cable,
+                      const vehicle::Vehicle& vehicle, NodeId self) {
   const socketcan::SegmentInterfaces interfaces =
       socketcan::find_segment_interfaces(vehicle, placement.segments);
   for (SegmentId id = 0; const vehicle::Segment& segment : vehicle.segments) {
@@ -59,8 +60,7 @@ void require_segments(const Placement& placement, const vehicle::Vehicle& vehicl
                                    segment.name));
     if (given == interfaces.end()) continue;
     if (!serves) throw InputError(fmt::format("{} is no gateway of {}", placement.node, segment.name));
-    if (given->second.name == placement.interface)
-      throw InputError("a segment needs an interface of its own");
+    if (given->second.index == cable.index) throw InputError("a segment needs an interface of its own");
     if (const auto flaw = unfitness(given->second, segment.bitrate)) throw InputError(*flaw);
   }
 }
@@ -195,14 +195,14 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
   const socketcan::Interface interface = socketcan::find_interface(placement.interface);
   if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
   socketcan::Socket trial(interface);
-  require_segments(placement, vehicle, *self);
+  require_segments(placement, interface, vehicle, *self);
   if (link_of(placement, vehicle, *self, interface) && placement.cross_link.empty() &&
       !interface.is_virtual())
     std::fputs("kestrel: without --cross-link, the cross-link reaches only this machine\n", stderr);
   NodeFolder(placement.folder, placement.node).prepare(vehicle);
-  if (!vehicle.nodes[*self].is_computer()) return;
   const deploy::CoreLayout layout(vehicle::without_retired_load(vehicle));
-  OwnDisk(layout.plan(), *self, placement.folder).ask_around(trial);
+  IdentityGuard(layout.plan(), vehicle, *self, Identity::Stage::starting).ask_around(trial);
+  if (vehicle.nodes[*self].is_computer()) OwnDisk(layout.plan(), *self, placement.folder).ask_around(trial);
 }
 
 void run(const Placement& placement, node::Application& application) {
@@ -227,8 +227,9 @@ void run(const Placement& placement, node::Application& application) {
   SegmentSockets segments(socketcan::find_segment_interfaces(vehicle, placement.segments), vehicle, self,
                           record);
   std::optional<LinkSocket> link = link_of(placement, vehicle, self, interface);
-  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, segments, record, stop_signal,
-                   link ? &*link : nullptr);
+  IdentityGuard identity(plan, vehicle, self, Identity::Stage::running);
+  LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, identity, segments, record,
+                   stop_signal, link ? &*link : nullptr);
   const node::Gateways gateways(vehicle, self, segments, application);
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
@@ -242,7 +243,7 @@ void run(const Placement& placement, node::Application& application) {
     const auto fly_it = link ? fly<core::LinkedComputer> : disk.log ? fly<core::Computer> : fly<core::Node>;
     fly_it(plan, vehicle, boot, board, gateways.front(), record, disk);
   } catch (const InputError&) {
-    if (own.is_refused()) record.note_refusal();
+    if (own.is_refused() || identity.is_refused()) record.note_refusal();
     throw;
   }
   record.note_orderly_end();

@@ -26,6 +26,9 @@ using vehicle::InputError;
 constexpr auto kEarlyEchoes =
     std::to_array<std::string_view>({"ems_usb", "mcba_usb", "peak_usb", "usb_8dev"});
 
+// Linux cannot restart these, and allows them no `restart-ms` but 0. The adapter comes back by itself.
+constexpr auto kRestartThemselves = std::to_array<std::string_view>({"gs_usb"});
+
 template <class Value>
 std::optional<Value> value_in(std::string_view bytes) {
   if (bytes.size() < sizeof(Value)) return std::nullopt;
@@ -44,45 +47,59 @@ std::string_view attribute(std::string_view list, int type) {
   return {};
 }
 
-// An ifinfomsg, and then its attributes.
-std::string ask_kernel(int index) {
+std::string text_in(std::string_view attribute) {
+  return std::string(attribute.substr(0, attribute.find('\0')));
+}
+
+// An ifinfomsg, and then its attributes. Empty if no link has that name, or that alternative name. It is one
+// question, since the link may go at any moment.
+std::string ask_kernel(const std::string& name) {
   const os::Fd route(os::checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "netlink"));
   struct {
     nlmsghdr head;
     ifinfomsg link;
+    rtattr name_head;
+    std::array<char, ALTIFNAMSIZ> name;
   } question{};
-  question.head.nlmsg_len = sizeof question;
+  if (name.empty() || name.size() >= question.name.size()) return "";
+  question.name_head.rta_type = name.size() < IFNAMSIZ ? IFLA_IFNAME : IFLA_ALT_IFNAME;
+  question.name_head.rta_len = RTA_LENGTH(name.size() + 1);
+  std::ranges::copy(name, question.name.begin());
+  question.head.nlmsg_len = NLMSG_LENGTH(sizeof question.link) + RTA_ALIGN(question.name_head.rta_len);
   question.head.nlmsg_type = RTM_GETLINK;
   question.head.nlmsg_flags = NLM_F_REQUEST;
-  question.link.ifi_index = index;
-  os::checked(static_cast<int>(::send(route.get(), &question, sizeof question, 0)), "netlink");
+  os::checked(static_cast<int>(::send(route.get(), &question, question.head.nlmsg_len, 0)), "netlink");
   std::string answer(1U << 16, '\0');
   answer.resize(
       os::checked(static_cast<int>(::recv(route.get(), answer.data(), answer.size(), 0)), "netlink"));
-  if (answer.size() < sizeof question || value_in<nlmsghdr>(answer)->nlmsg_type != RTM_NEWLINK)
-    throw std::system_error(ENODEV, std::generic_category(), "netlink");
+  if (answer.size() < NLMSG_LENGTH(sizeof question.link) ||
+      value_in<nlmsghdr>(answer)->nlmsg_type != RTM_NEWLINK)
+    return "";
   return answer.substr(sizeof(nlmsghdr));
 }
 
 }  // namespace
 
 Interface find_interface(const std::string& name) {
-  Interface found{.name = name, .index = static_cast<int>(::if_nametoindex(name.c_str()))};
-  if (found.index == 0)
+  const std::string answer = ask_kernel(name);
+  if (answer.empty())
     throw InputError(fmt::format("there is no network interface {:?}; `ip link` lists them", name));
-  const std::string answer = ask_kernel(found.index);
   const ifinfomsg link = *value_in<ifinfomsg>(answer);
   if (link.ifi_type != ARPHRD_CAN) throw InputError(fmt::format("{} is not a CAN interface", name));
   if ((link.ifi_flags & IFF_UP) == 0)
     throw InputError(fmt::format("{0} is down; use `ip link set {0} up`", name));
+  Interface found{.name = name, .index = link.ifi_index};
   found.echoes = (link.ifi_flags & IFF_ECHO) != 0;
+  found.is_running = (link.ifi_flags & IFF_RUNNING) != 0;
 
-  const std::string_view info = attribute(std::string_view(answer).substr(sizeof link), IFLA_LINKINFO);
-  const std::string_view kind = attribute(info, IFLA_INFO_KIND);
-  found.kind = kind.substr(0, kind.find('\0'));
+  const std::string_view attributes = std::string_view(answer).substr(sizeof link);
+  const std::string_view info = attribute(attributes, IFLA_LINKINFO);
+  found.kind = text_in(attribute(info, IFLA_INFO_KIND));
+  const std::string first_name = text_in(attribute(attributes, IFLA_IFNAME));
   std::error_code has_no_device;
   found.driver =
-      std::filesystem::read_symlink("/sys/class/net/" + name + "/device/driver", has_no_device).filename();
+      std::filesystem::read_symlink("/sys/class/net/" + first_name + "/device/driver", has_no_device)
+          .filename();
   if (found.kind != "can") return found;
   const std::string_view settings = attribute(info, IFLA_INFO_DATA);
   if (const auto timing = value_in<can_bittiming>(attribute(settings, IFLA_CAN_BITTIMING)))
@@ -115,7 +132,8 @@ std::optional<std::string> unfitness(const Interface& interface, int bitrate) {
     return mend(fmt::format("runs at {} bit/s, but the vehicle at {}", *interface.bitrate, bitrate),
                 fmt::format("bitrate {}", bitrate));
   }
-  if (interface.restart_ms == 0U) return mend("would never come back from bus-off", "restart-ms 10");
+  if (interface.restart_ms == 0U && std::ranges::count(kRestartThemselves, interface.driver) == 0)
+    return mend("would never come back from bus-off", "restart-ms 10");
   return std::nullopt;
 }
 

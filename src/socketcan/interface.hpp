@@ -8,11 +8,12 @@
 namespace kestrel::socketcan {
 
 struct Interface {
-  std::string name{};
+  std::string name{};  // as it was asked for, which may be an alternative one
   int index = 0;
-  std::string kind{};    // as `ip -details link` shows it: can, vcan or vxcan
-  std::string driver{};  // empty unless it is on a device
-  bool echoes = false;   // its driver reports each frame as sent, and the kernel does not do so at `write`
+  std::string kind{};      // as `ip -details link` shows it: can, vcan or vxcan
+  std::string driver{};    // empty unless it is on a device
+  bool echoes = false;     // its driver reports each frame as sent, and the kernel does not do so at `write`
+  bool is_running = true;  // it has a carrier, which a bus-off takes away
   // Only a real controller has these.
   std::optional<std::uint32_t> bitrate{};
   std::optional<std::uint32_t> restart_ms{};

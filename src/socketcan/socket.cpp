@@ -1,12 +1,10 @@
 #include "socketcan/socket.hpp"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <linux/can.h>
 #include <linux/can/error.h>
 #include <linux/can/raw.h>
 #include <linux/sock_diag.h>
-#include <net/if.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -43,17 +41,6 @@ std::optional<Value> note_in(msghdr& message, int type) {
     return value;
   }
   return std::nullopt;
-}
-
-// Not by an ioctl, which looks for a module if there is no such interface.
-bool is_running(const std::string& name) {
-  ifaddrs* all = nullptr;
-  if (::getifaddrs(&all) != 0) return false;
-  bool running = false;
-  for (const ifaddrs* one = all; one != nullptr; one = one->ifa_next)
-    running |= name == one->ifa_name && (one->ifa_flags & IFF_RUNNING) != 0;
-  ::freeifaddrs(all);
-  return running;
 }
 
 std::optional<can::Event> error_of(const can_frame& frame) {
@@ -156,9 +143,9 @@ bool Socket::is_ready() try {
   if (next_look_ == kNever) return true;
   if (steady_now() < next_look_) return false;
   next_look_ = steady_now() + kLookAtLinkEvery;
-  if (!is_running(interface_.name)) return false;
   // This waits for the kernel to give it its queue back. An adapter that is plugged in again is a new one.
   const Interface found = find_interface(interface_.name);
+  if (!found.is_running) return false;
   if (found.index != interface_.index && unfitness(found, static_cast<int>(interface_.bitrate.value_or(0)))) {
     next_look_ += kSlowestEcho;
     return false;
@@ -167,8 +154,8 @@ bool Socket::is_ready() try {
   if (bind() != 0) return false;
   next_look_ = kNever;
   return true;
-} catch (const vehicle::InputError&) {
-  return false;  // it has gone again
+} catch (const std::runtime_error&) {
+  return false;  // it is still down or gone, or the kernel cannot say just now
 }
 
 // A station that sends also acknowledges, so on an idle bus the adapter cannot still have the frame.

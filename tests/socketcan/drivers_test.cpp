@@ -13,13 +13,14 @@ using can::EventKind;
 using testing::HasSubstr;
 using testing::Optional;
 
-std::optional<std::string> verdict_on(const char* driver, std::uint32_t modes = 0) {
+std::optional<std::string> verdict_on(const char* driver, std::uint32_t modes = 0,
+                                      std::uint32_t restart_ms = 10) {
   return unfitness({.name = "can0",
                     .kind = "can",
                     .driver = driver,
                     .echoes = true,
                     .bitrate = 500'000,
-                    .restart_ms = 10,
+                    .restart_ms = restart_ms,
                     .modes = modes},
                    500'000);
 }
@@ -37,6 +38,11 @@ TEST(Drivers, OneThatEchoesBeforeTheBusIsRefused) {
   EXPECT_EQ(verdict_on("gs_usb", CAN_CTRLMODE_BERR_REPORTING), std::nullopt);
   EXPECT_THAT(verdict_on("gs_usb", CAN_CTRLMODE_PRESUME_ACK), Optional(HasSubstr("presume-ack off")));
   EXPECT_THAT(verdict_on("gs_usb", CAN_CTRLMODE_LOOPBACK), Optional(HasSubstr("loopback off")));
+}
+
+TEST(Drivers, OnlyOneThatLinuxCanRestartMustBeSetToRestart) {
+  EXPECT_EQ(verdict_on("gs_usb", 0, 0), std::nullopt);
+  EXPECT_THAT(verdict_on("kvaser_usb", 0, 0), Optional(HasSubstr("restart-ms 10")));
 }
 
 TEST(Drivers, ErrorFramesBecomeEvents) {

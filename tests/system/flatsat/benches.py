@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from guests import Guest
+from preload import preload
 
 ON_X86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
 
@@ -61,12 +62,14 @@ bus_off() {
 """
 
 
-def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None):
+def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None, shim=None):
     guest = Guest(folder)
     guest.add_program(binary, "/usr/local/bin/kestrel")
     guest.add_program(shutil.which("tc", path="/usr/sbin:/sbin"), "/usr/local/bin/tc2")
     for name in "cangen", "candump", "canplayer", "cansend":
         guest.add_program(shutil.which(name))
+    if shim:
+        guest.add_program(preload(shim, folder)["LD_PRELOAD"], f"/in/{shim}.so")
     if program:
         guest.add_python(binary.parent / "python")
         (guest.root / "in/program.py").write_text(program)

@@ -1,0 +1,123 @@
+#include "flatsat/identity.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <random>
+
+#include "protocol/core/codec/control.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::flatsat {
+namespace {
+
+constexpr int kNonceBits = 21;
+constexpr std::uint32_t kMostInClaim = (1U << kNonceBits) - 1;
+
+struct Claim {
+  std::uint64_t nonce : kNonceBits = 0;
+  std::uint64_t detail : kNonceBits = 0;  // the asker's tenure in ms, or the nonce of the one that is told
+  std::uint64_t tells : 1 = 0;
+  std::uint64_t seal : 21 = 0;  // by the plan's fingerprint
+};
+constexpr protocol::core::Sealed<Claim> kClaim{protocol::core::Format::hello, 21};
+// It ranks with its sender's pleas. The extension is the one after a LogComparison's.
+constexpr std::uint32_t kClaimExtension =
+    protocol::core::kFirstGreeting + protocol::core::kGreetings.size() + 2;
+
+std::uint32_t claim_id(const protocol::core::Plan& plan, NodeId node) {
+  return plan.id(protocol::core::Kind::plea, node) << can::kExtensionBits | kClaimExtension;
+}
+
+}  // namespace
+
+Identity::Identity(const protocol::core::Plan& plan, NodeId self, Stage stage, std::uint32_t nonce,
+                   Nanos silence)
+    : plan_(plan), self_(self), stage_(stage), nonce_(nonce & kMostInClaim), silence_(silence) {}
+
+bool Identity::is_claim(const protocol::core::Plan& plan, const can::Frame& frame) {
+  return frame.extended && frame.id % (1U << can::kExtensionBits) == kClaimExtension &&
+         kClaim.fits(frame, plan.fingerprint);
+}
+
+// Two that are alike soon send one of these, if only since they have made each other lose the log.
+bool Identity::is_own(const can::Frame& frame) const {
+  using enum protocol::core::Kind;
+  const protocol::core::IdUse use = plan_.use_of(frame);
+  if (use.kind == plea || use.kind == life || use.kind == member) return use.owner == self_;
+  return (use.kind == hello || use.kind == beat) && use.owner < plan_.seats() &&
+         plan_.computers[use.owner] == self_;
+}
+
+std::uint32_t Identity::tenure_ms(Nanos now) const {
+  if (stage_ == Stage::starting) return 0;
+  if (now >= heard_at_ + silence_) return 1;
+  return std::clamp<std::int64_t>((now - hearing_since_) / std::chrono::milliseconds(1), 1, kMostInClaim);
+}
+
+void Identity::hear(const can::Frame& frame, Nanos now) {
+  if (now >= std::exchange(heard_at_, now) + silence_) hearing_since_ = now;
+  if (!is_claim(plan_, frame)) {
+    asks_ |= now >= asked_at_ + silence_ && is_own(frame);
+    return;
+  }
+  if (frame.id != claim_id(plan_, self_)) return;
+  const Claim said = kClaim.value(frame);
+  const std::uint32_t other = said.nonce;
+  if (said.tells != 0) {
+    // Each may have found itself the elder, by the time that a frame takes.
+    must_stop_ |= said.detail == nonce_ && !(told_ == other && nonce_ > other);
+  } else if (std::pair(tenure_ms(now), nonce_) > std::pair(std::uint32_t{said.detail}, other)) {
+    to_tell_ = other;
+  } else {
+    asks_ = true;
+  }
+}
+
+std::optional<can::Frame> Identity::poll(Nanos now) const {
+  if (must_stop_ || (!asks_ && !to_tell_)) return std::nullopt;
+  return kClaim.frame(claim_id(plan_, self_), {nonce_, to_tell_.value_or(tenure_ms(now)), to_tell_ ? 1U : 0U},
+                      plan_.fingerprint);
+}
+
+void Identity::on_written(Nanos now) {
+  if (to_tell_) {
+    told_ = std::exchange(to_tell_, std::nullopt);
+  } else {
+    asks_ = false;
+    asked_at_ = now;
+  }
+}
+
+IdentityGuard::IdentityGuard(const protocol::core::Plan& plan, const vehicle::Vehicle& vehicle, NodeId self,
+                             Identity::Stage stage)
+    : plan_(plan),
+      name_(vehicle.nodes[self].name),
+      patience_(vehicle.bound.removal),
+      identity_(plan, self, stage, std::random_device()(), vehicle.bound.removal) {}
+
+void IdentityGuard::ask_around(socketcan::Socket& socket) {
+  for (const Nanos until = socketcan::steady_now() + patience_; socketcan::steady_now() < until;) {
+    serve(socket);
+    pollfd file{socket.fd(), POLLIN, 0};
+    ::poll(&file, 1, 1);
+    if (const std::optional<can::Event> event = socket.read()) std::ignore = passes(*event, socket);
+  }
+}
+
+bool IdentityGuard::passes(const can::Event& event, socketcan::Socket& socket) {
+  if (event.kind > can::EventKind::sent) return true;
+  if (event.kind == can::EventKind::received) identity_.hear(event.frame, socketcan::steady_now());
+  if (identity_.must_stop())
+    throw vehicle::InputError(fmt::format("another {} is running on this bus; stop that one first", name_));
+  serve(socket);
+  return !Identity::is_claim(plan_, event.frame);
+}
+
+void IdentityGuard::serve(socketcan::Socket& socket) {
+  const Nanos now = socketcan::steady_now();
+  if (const std::optional<can::Frame> claim = identity_.poll(now); claim && socket.write(*claim))
+    identity_.on_written(now);
+}
+
+}  // namespace kestrel::flatsat
