@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include <utility>
 
 #include "fmu/library.hpp"
@@ -14,13 +17,30 @@ std::string& complaint() {
   return first;
 }
 
+// Where the build was told that it is, where scripts/setup puts it for this user, and where the loader looks.
+void* open_library() {
+  constexpr const char* kName = "libfmilib_shared.so";
+  std::vector<std::filesystem::path> prefixes{KESTREL_FMI_PREFIX};
+  const passwd* user = ::getpwuid(::geteuid());
+  for (const char* home : {std::getenv("HOME"), user == nullptr ? nullptr : user->pw_dir}) {
+    if (home != nullptr) prefixes.push_back(std::filesystem::path(home) / KESTREL_FMI_IN_HOME);
+  }
+  for (const std::filesystem::path& prefix : prefixes) {
+    const std::filesystem::path file = prefix / "lib" / kName;
+    if (std::error_code closed; prefix.is_absolute() && exists(file, closed))
+      return ::dlopen(file.c_str(), RTLD_NOW);
+  }
+  return ::dlopen(kName, RTLD_NOW);
+}
+
 }  // namespace
 
 void* library_symbol(const char* name) {
-  static void* const kLibrary = ::dlopen(KESTREL_FMI_LIBRARY, RTLD_NOW);
+  static void* const kLibrary = open_library();
   if (void* symbol = kLibrary == nullptr ? nullptr : ::dlsym(kLibrary, name)) return symbol;
   throw vehicle::InputError(
-      fmt::format("the FMI Library is missing, which scripts/setup installs: {}", ::dlerror()));
+      fmt::format("the FMI Library is missing, which scripts/setup installs in ~/{}: {}", KESTREL_FMI_IN_HOME,
+                  ::dlerror()));
 }
 
 void require(bool condition, std::string_view what) {

@@ -318,3 +318,29 @@ def test_a_link_stays_a_link(fly, with_member, tmp_path):
         fmu.writestr("resources/solver-2", "#!/bin/sh\necho solved")
     fly(None)
     assert "solved" in (tmp_path / "run/logs/plant.log").read_text()
+
+
+@pytest.mark.parametrize("variable, place", [("HOME", ".local/share/kestrel-fmi"), ("LD_LIBRARY_PATH", "")])
+def test_another_user_has_the_library_in_a_place_of_their_own(
+    fly, binary, own_mounts, tmp_path, variable, place
+):
+    fly(3)
+    assert bytes(PREFIX) not in binary.read_bytes(), "nobody loads code from the builder's home"
+    (own := tmp_path / "user" / place).mkdir(parents=True)
+    move = f'mount --bind "{PREFIX}" "{own}" && mount -t tmpfs none "{PREFIX}" && exec "$@"'
+    words = (
+        *own_mounts,
+        "sh",
+        "-c",
+        move,
+        "sh",
+        binary,
+        "run",
+        "vehicle.toml",
+        "scenario.toml",
+        "--out",
+        "again",
+    )
+    found = {variable: tmp_path / "user" / ("" if place else "lib")}
+    subprocess.run(words, cwd=tmp_path, env=os.environ | found, check=True)
+    assert rows(tmp_path / "again") == rows(tmp_path / "run")

@@ -217,3 +217,26 @@ def test_the_manuals_plant_runs_as_it_is_printed(kestrel, root, heater, environm
     )
     assert "the tank overflows" in result.stdout
     assert "\n0.2,1,0.5\n" in (tmp_path / "run/logs/plant.csv").read_text()
+
+
+def test_an_install_has_all_that_a_firmware_build_needs(root, binary, tmp_path):
+    pip_install(binary, root, tmp_path / "venv")
+    kestrel, share = tmp_path / "venv/bin/kestrel", tmp_path / "venv/share/kestrel"
+    vehicle = share / "examples/closed_loop/vehicle.toml"
+    (tmp_path / "plan.hpp").write_text(succeed(kestrel, "plan", vehicle))
+    (tmp_path / "vehicle_tables.hpp").write_text(succeed(kestrel, "plan", vehicle, "--vehicle"))
+    (tmp_path / "gateway.cpp").write_text('#include "node/gateway.hpp"\n')
+    flags = (
+        "-std=c++20 -mcpu=cortex-m4 -mthumb -fno-exceptions -fno-rtti -Wno-psabi -DKESTREL_FIRMWARE".split()
+    )
+    compiler = ["arm-none-eabi-g++", *flags, f"-I{tmp_path}", f"-I{share}/src", f"-I{share}/src/api"]
+    sources = {file.relative_to(share) for file in share.glob("src/**/*.cpp")}
+    wanted = [
+        file for name in ("can", "protocol/core", "firmware") for file in (root / "src" / name).rglob("*.cpp")
+    ]
+    assert sources == {file.relative_to(root) for file in [*wanted, root / "src/vehicle/vehicle.cpp"]}
+    # Other tests compile and run these same files. Here each must find its headers.
+    found = succeed(
+        *compiler, "-MM", *sources, *share.glob("port/*.cpp"), tmp_path / "gateway.cpp", cwd=share
+    )
+    assert "port/closed_loop.cpp" in found and "port/firmware.cpp" in found and f" {root}/" not in found
