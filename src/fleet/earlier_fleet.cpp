@@ -50,7 +50,7 @@ void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path
     }
   }
   if (pooled::is_on_pool(spec.folder))
-    fs::rename(pooled::papers_in(spec.folder), on_shelf(pooled::papers_in(spec.folder)));
+    store::move_with_links(pooled::papers_in(spec.folder), on_shelf(pooled::papers_in(spec.folder)));
   if (!spec.shard) {
     for (const fs::path& ledger : shard::ledgers_in(spec.folder))
       store::move_with_links(ledger, on_shelf(ledger));

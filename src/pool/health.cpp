@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "pool/elections.hpp"
+#include "pool/files.hpp"
 
 namespace kestrel::pool {
 namespace {
@@ -59,12 +60,11 @@ void remove_former_servers(Connection& monitor, const std::string& server, const
 
 }  // namespace
 
+std::string tag_of_server(const std::string& server) { return sha256_of(server); }
+
 Json state_of(Connection& monitor, const std::string& server) {
-  const Json options{{"server_name", server}, {"accounts", true}, {"streams", true}};
-  Json reply = Json::parse(monitor.request("$SYS.REQ.SERVER.PING.JSZ", text_of(options)));
-  // Any server whose name contains that one may have answered.
-  if (reply["server"]["name"] != server) throw Unavailable("another server answered");
-  return reply["data"];
+  const Json options{{"tags", {tag_of_server(server)}}, {"accounts", true}, {"streams", true}};
+  return Json::parse(monitor.request("$SYS.REQ.SERVER.PING.JSZ", text_of(options)))["data"];
 }
 
 void rest(Clock::duration length, const std::stop_token& stop) {

@@ -8,6 +8,9 @@
 
 namespace kestrel::pool {
 
+// By which it is asked. To a question by name, every server answers whose name contains that one.
+std::string tag_of_server(const std::string& server);
+
 // What that server says of its streams.
 Json state_of(Connection& monitor, const std::string& server);
 void rest(Clock::duration length, const std::stop_token& stop);

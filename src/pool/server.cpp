@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <netdb.h>
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <csignal>
@@ -12,6 +13,7 @@
 
 #include "pool/connection.hpp"
 #include "pool/elections.hpp"
+#include "pool/health.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
@@ -68,6 +70,21 @@ std::string server_program() {
   throw InputError("--serve needs the program nats-server; install the package of that name");
 }
 
+// elections.cpp reads its private messages, and the rest of the pool knows its files and its ways of failing.
+void require_known_version(const std::string& program) {
+  constexpr std::string_view kKnown = "nats-server: v2.9.";
+  const os::Fd output(os::checked(::memfd_create("version", MFD_CLOEXEC), "memfd_create"));
+  os::Child("nats-server", [&] {
+    for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(output.get(), descriptor);
+    return os::checked(::execl(program.c_str(), "nats-server", "--version", nullptr), program.c_str());
+  }).wait();
+  std::string said;
+  std::getline(std::ifstream(fmt::format("/proc/self/fd/{}", output.get())), said);
+  if (said.starts_with(kKnown)) return;
+  throw InputError(fmt::format(
+      "--serve needs version 2.9 of nats-server, as Debian 12 has it, but {} says {:?}", program, said));
+}
+
 // It names the machine's boot for as long as the server's files may be unsynced.
 constexpr const char* kInUse = "in-use";
 constexpr const char* kStartEmpty = "start-empty";
@@ -111,6 +128,7 @@ std::string Server::configuration() const {
   constexpr std::string_view kTls =
       R"(tls { cert_file: "certificate.pem", key_file: "key.pem", ca_file: "authority.pem", verify: true, timeout: 5 })";
   std::string text = fmt::format(R"(server_name: "{0}"
+server_tags: ["{7}"]
 listen: "{1}"
 {2}
 max_payload: {3}
@@ -128,7 +146,7 @@ authorization {{ users: [{{user: member, password: member}}], timeout: 10 }}
 no_auth_user: member
 )",
                                  own_.name(), listen_.name(), kTls, kLongestMessage, kMonitor,
-                                 raft_id_of(own_), kVoteRequests);
+                                 raft_id_of(own_), kVoteRequests, tag_of_server(own_.name()));
   if (all_.size() == 1) return text;
   std::vector<std::string> routes;
   routes.reserve(all_.size());
@@ -149,6 +167,7 @@ no_auth_user: member
 
 void Server::start(const Credentials& credentials) {
   stop();
+  require_known_version(program_);  // each time, since it may have been upgraded meanwhile
   fs::create_directories(folder_);
   fs::permissions(folder_, fs::perms::owner_all);
   if (is_to_start_empty()) {

@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <fstream>
 
 #include "pool/files.hpp"
 #include "provenance/provenance.hpp"
+#include "store/moving.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -19,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kPieceBytes = 512 << 10;
+// On the shelf: a folder that is being deleted.
+constexpr std::string_view kCleared = ".cleared-";
 // An answer begins with one of these.
 constexpr char kGranted = '+';
 constexpr char kDenied = '-';
@@ -64,24 +68,80 @@ std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json 
   return answer.erase(0, 1);
 }
 
+std::string read_piece(const fs::path& file, std::streamoff offset, std::size_t most) {
+  std::ifstream input(file, std::ios::binary);
+  std::string piece;
+  input.seekg(offset);
+  for (std::array<char, 8192> block{}; input && piece.size() < most;) {
+    input.read(block.data(), static_cast<std::streamsize>(std::min(block.size(), most - piece.size())));
+    piece.append(block.data(), input.gcount());
+  }
+  if (!input && !input.eof()) throw std::system_error(errno, std::generic_category(), file);
+  return piece;
+}
+
+// The first piece of each, for as many as one answer takes.
+std::string read_first_pieces(const fs::path& folder, const Json& files) {
+  Json pieces = Json::array();
+  Helping helping;
+  for (const std::string file : files) {
+    std::string piece = read_piece(beneath(folder, file), 0, kPieceBytes);
+    const bool is_full = helping.add(piece.size());
+    pieces.push_back(std::move(piece));
+    if (is_full) break;
+  }
+  return cbor_of(pieces);
+}
+
+// To sync the whole volume waits for what others have written too, but a million syncs would take an hour.
+void sync_all(const fs::path& folder, const std::vector<fs::path>& contents) {
+  constexpr std::size_t kMostSyncs = 1000;
+  if (contents.size() <= kMostSyncs) {
+    std::ranges::for_each(contents, vehicle::sync_to_disk);
+  } else {
+    os::checked(::syncfs(os::Fd(::open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get()), folder.c_str());
+  }
+  vehicle::sync_to_disk(folder);
+}
+
+[[noreturn]] void throw_unwritten(const fs::path& copy) {
+  throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
+}
+
+// Empty if it is a file. A copy is never more open than its original.
+void make_copy(const fs::path& copy, mode_t mode) {
+  const int made = copy.has_filename()
+                       ? os::Fd(::open(copy.c_str(), O_CREAT | O_CLOEXEC, mode | S_IRUSR | S_IWUSR)).get()
+                       : ::mkdir(copy.c_str(), mode | S_IRWXU);
+  if (made < 0 && errno != EEXIST) throw_unwritten(copy);
+}
+
+void require_size(const Listing& files, const RemoteFolder& folder, const Seal& seal) {
+  std::uint64_t total = 0;
+  for (const auto& [file, listed] : files) total += listed.bytes;
+  if (total != seal.bytes) throw_not_whole(folder);
+}
+
 }  // namespace
 
 Seal shelve(const fs::path& folder, const fs::path& place) {
   fs::create_directories(place.parent_path());
   fs::permissions(place.parent_path(), fs::perms::owner_all);
-  fs::rename(folder, place);
+  store::move_with_links(folder, place);
   std::uint64_t bytes = 0;
   Manifest manifest;
+  std::vector<fs::path> contents;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(place)) {
     if (entry.is_symlink() || entry.is_other()) continue;
-    vehicle::sync_to_disk(entry);
+    contents.push_back(entry);
     if (!entry.is_regular_file()) continue;
     bytes += entry.file_size();
     manifest[entry.path().lexically_relative(place)] = provenance::input("", entry).sha256;
   }
   const std::string text = cbor_of(manifest);
   vehicle::write_text(place / kManifestFile, text);
-  for (const fs::path& above : {place, place.parent_path(), place.parent_path().parent_path()})
+  sync_all(place, contents);
+  for (const fs::path& above : {place.parent_path(), place.parent_path().parent_path()})
     vehicle::sync_to_disk(above);
   return {bytes, sha256_of(text)};
 }
@@ -98,7 +158,12 @@ ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs:
       requests_(connection.listen(shelf_subject(machine))),
       folder_(std::move(folder)),
       open_(std::move(open)),
-      inspect_(std::move(inspect)) {}
+      inspect_(std::move(inspect)) {
+  std::error_code none;
+  for (const fs::path& left : fs::directory_iterator(folder_ / kShelf, none)) {
+    if (left.filename().string().starts_with(kCleared)) clear(left);
+  }
+}
 
 void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
   const std::optional<Message> request = requests_.next(patience);
@@ -108,6 +173,7 @@ void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
     const Json asked = Json::from_cbor(request->text());
     if (!is_own(asked.at("folder").get<std::string>())) return;
     text = kGranted + answer(asked);
+    if (text.size() > kLongestMessage) throw std::length_error("its answer is too long for the pool");
   } catch (const std::exception& error) {
     text = kDenied + std::string(error.what());
   }
@@ -122,37 +188,38 @@ bool ShelfKeeper::is_own(const fs::path& path) {
   return own_.contains(top);
 }
 
-std::string ShelfKeeper::answer(const Json& request) const {
+std::string ShelfKeeper::answer(const Json& request) {
   const fs::path path = request.at("folder").get<std::string>();
   const fs::path folder = beneath(folder_, path);
   const bool on_shelf = *path.begin() == kShelf;
   if (!open_.contains(*path.begin())) throw std::runtime_error("that folder holds no results");
   if (request.contains("file")) {
-    const fs::path file = beneath(folder, request["file"].get<std::string>());
-    std::ifstream input(file, std::ios::binary);
-    std::string piece(std::min(kPieceBytes, request.value("bytes", kPieceBytes)), '\0');
-    piece.resize(input.seekg(request.at("offset").get<std::streamoff>())
-                     .read(piece.data(), std::ssize(piece))
-                     .gcount());
-    if (!input && !input.eof()) throw std::system_error(errno, std::generic_category(), file);
-    return piece;
+    return read_piece(beneath(folder, request["file"].get<std::string>()), request.at("offset"),
+                      std::min(kPieceBytes, request.value("bytes", kPieceBytes)));
   }
+  if (request.contains("files")) return read_first_pieces(folder, request["files"]);
   if (request.contains("question")) return inspect_(folder, request["question"]);
-  if (request.contains("clear")) return std::to_string(on_shelf ? fs::remove_all(folder) : 0);
   if (request.contains("decline")) return on_shelf && fs::remove(folder / kOutcomeFile) ? "1" : "0";
-  if (request.contains("hail")) return "";
-  Listing listing;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    const std::string name = entry.path().lexically_relative(folder);
-    if (name == kManifestFile || name == kOutcomeFile) continue;
-    std::error_code gone;
-    const auto mode = static_cast<mode_t>(entry.status(gone).permissions() & fs::perms::all);
-    // What a link leads to is fetched, but is no part of the folder's size.
-    if (entry.is_regular_file(gone))
-      listing[name] = {entry.is_symlink(gone) ? 0 : entry.file_size(gone), mode};
-    if (entry.is_directory(gone)) listing[name + '/'] = {0, mode};
+  if (request.contains("page")) {
+    const std::string within = request.at("within");
+    return cbor_of(lister_.page(request.at("listing"), request["page"], folder,
+                                within.empty() ? folder : beneath(folder, within)));
   }
-  return cbor_of(listing);
+  if (request.contains("clear") && on_shelf && fs::exists(folder)) clear(folder);
+  return "";
+}
+
+// It has gone at once, though its files may take minutes.
+void ShelfKeeper::clear(const fs::path& folder) {
+  const fs::path aside = folder_ / kShelf / (std::string(kCleared) + unique_name());
+  fs::rename(folder, aside);
+  clearings_.remove_if(
+      [](const auto& one) { return one.wait_for(Clock::duration{}) == std::future_status::ready; });
+  clearings_.push_back(std::async(std::launch::async, [aside] {
+    std::error_code left;  // until the worker's next start
+    fs::remove_all(aside, left);
+  }));
+  clearings_.back().wait_for(Helping::kLongest);
 }
 
 void ShelfSweeper::sweep() {
@@ -218,8 +285,18 @@ bool Inquiry::is_answered() const {
   return answered_.get();
 }
 
-Listing list_files(Connection& connection, const RemoteFolder& from) {
-  return Json::from_cbor(ask_keeper(connection, from, {}));
+Listing list_files(Connection& connection, const RemoteFolder& from, const std::string& within) {
+  const std::string name = unique_name();
+  Listing listing;
+  for (std::uint64_t number = 0;; ++number) {
+    Page page = Json::from_cbor(
+        ask_keeper(connection, from, {{"listing", name}, {"page", number}, {"within", within}}));
+    if (page.is_forgotten) throw Unavailable(from.machine + " was restarted while it listed the files");
+    listing.merge(page.files);
+    if (page.is_last) break;
+  }
+  for (const char* own : {kManifestFile, kOutcomeFile}) listing.erase(own);
+  return listing;
 }
 
 void read_file(Connection& connection, const RemoteFolder& from, const std::string& file,
@@ -236,38 +313,47 @@ std::string read_head(Connection& connection, const RemoteFolder& from, const st
   return ask_keeper(connection, from, {{"file", file}, {"offset", 0}, {"bytes", bytes}});
 }
 
-void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file, mode_t mode,
-                const fs::path& to_folder) {
-  const fs::path copy = beneath(to_folder, file);
+void fetch_files(Connection& connection, const RemoteFolder& from, const Listing& files,
+                 const fs::path& to_folder, const std::atomic<bool>& wanted) {
   fs::create_directories(to_folder);
-  // A copy is never more open than its original.
-  const bool is_folder = file.ends_with('/');
-  if ((is_folder ? ::mkdir(copy.c_str(), mode | S_IRWXU)
-                 : os::Fd(::open(copy.c_str(), O_CREAT | O_CLOEXEC, mode | S_IRUSR | S_IWUSR)).get()) < 0 &&
-      errno != EEXIST)
-    throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
-  if (is_folder) return;
-  std::ofstream output(copy, std::ios::binary);
-  read_file(connection, from, file, 0, [&](std::string_view piece) {
-    if (!output.write(piece.data(), std::ssize(piece)).flush())
-      throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
-  });
-  vehicle::sync_to_disk(copy);
-  for (fs::path folder = copy; folder != to_folder;) vehicle::sync_to_disk(folder = folder.parent_path());
+  std::vector<fs::path> copies;
+  std::deque<const Listing::value_type*> unread;
+  for (const auto& entry : files) {
+    if (!wanted) return;
+    const fs::path& copy = copies.emplace_back(beneath(to_folder, entry.first));
+    make_copy(copy, entry.second.mode);
+    if (copy.has_filename()) unread.push_back(&entry);
+  }
+  while (wanted && !unread.empty()) {
+    Json names = Json::array();
+    for (Helping helping; const auto* entry : unread) {
+      names.push_back(entry->first);
+      if (helping.add(entry->first.size() + entry->second.bytes)) break;
+    }
+    for (const std::string first : Json::from_cbor(ask_keeper(connection, from, {{"files", names}}))) {
+      const std::string& file = unread.at(0)->first;
+      unread.pop_front();
+      std::ofstream output(to_folder / file, std::ios::binary);
+      const auto write = [&](std::string_view piece) {
+        if (!output.write(piece.data(), std::ssize(piece)).flush()) throw_unwritten(to_folder / file);
+      };
+      write(first);
+      if (first.size() == kPieceBytes) read_file(connection, from, file, kPieceBytes, write);
+    }
+  }
+  sync_all(to_folder, copies);
 }
 
 void require_size(Connection& connection, const RemoteFolder& folder, const Seal& seal) {
-  std::uint64_t total = 0;
-  for (const auto& [file, listed] : list_files(connection, folder)) total += listed.bytes;
-  if (total != seal.bytes) throw_not_whole(folder);
+  require_size(list_files(connection, folder), folder, seal);
 }
 
 void fetch_shelved(Connection& connection, const RemoteFolder& from, const Seal& seal,
                    const fs::path& to_folder) {
-  require_size(connection, from, seal);
+  const Listing files = list_files(connection, from);
+  require_size(files, from, seal);
   fs::remove_all(to_folder);
-  for (const auto& [file, listed] : list_files(connection, from))
-    fetch_file(connection, from, file, listed.mode, to_folder);
+  fetch_files(connection, from, files, to_folder);
   if (seal.sha256.empty()) return;  // 0.6.0 shelved it
   std::string text;
   read_file(connection, from, kManifestFile, 0, [&](std::string_view piece) { text += piece; });

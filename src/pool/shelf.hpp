@@ -2,7 +2,9 @@
 #pragma once
 
 #include <future>
+#include <list>
 
+#include "pool/listing.hpp"
 #include "pool/store.hpp"
 
 namespace kestrel::pool {
@@ -45,7 +47,9 @@ class ShelfKeeper {
 
  private:
   bool is_own(const std::filesystem::path& path);
-  [[nodiscard]] std::string answer(const Json& request) const;
+  // Each takes a short while, however large the folder is.
+  [[nodiscard]] std::string answer(const Json& request);
+  void clear(const std::filesystem::path& folder);
 
   Connection& connection_;
   Subscription requests_;
@@ -53,6 +57,8 @@ class ShelfKeeper {
   std::set<std::string> open_;
   Inspect inspect_;
   std::set<std::filesystem::path> own_;
+  Lister lister_;
+  std::list<std::future<void>> clearings_;
 };
 
 // Deletes what release_shelves() has given up, even if this machine was away at the time. That a job is no
@@ -84,24 +90,18 @@ class Inquiry {
   std::jthread asking_;
 };
 
-struct Listed {
-  std::uint64_t bytes = 0;
-  mode_t mode = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listed, bytes, mode)
-// By their paths from the folder. A folder's path ends with a slash.
-using Listing = std::map<std::string, Listed>;
-
 // These throw Unavailable.
-Listing list_files(Connection& connection, const RemoteFolder& from);
+// Of all the folder, or only of what is `within` one of its folders, if there is such a one.
+Listing list_files(Connection& connection, const RemoteFolder& from, const std::string& within = "");
 // Passes on the file's bytes from `offset` to its end, piece by piece.
 void read_file(Connection& connection, const RemoteFolder& from, const std::string& file,
                std::uint64_t offset, const std::function<void(std::string_view)>& take);
 std::string read_head(Connection& connection, const RemoteFolder& from, const std::string& file,
                       std::size_t bytes);
-// Returns once the copy is on the disk. Throws InputError if it cannot be written.
-void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file, mode_t mode,
-                const std::filesystem::path& to_folder);
+// Returns once the copies are on the disk, or between two files if they are no longer `wanted`. Throws
+// InputError if one cannot be written.
+void fetch_files(Connection& connection, const RemoteFolder& from, const Listing& files,
+                 const std::filesystem::path& to_folder, const std::atomic<bool>& wanted = true);
 // Copies a folder from the shelf, and throws NotWhole unless the copy is what was shelved.
 void fetch_shelved(Connection& connection, const RemoteFolder& from, const Seal& seal,
                    const std::filesystem::path& to_folder);

@@ -66,7 +66,8 @@ std::vector<fs::path> contents_of(const fs::path& folder) {
 void copy_missing(const fs::path& from, const fs::path& to) {
   if (from.extension() == kDraft) return;
   if (is_directory(symlink_status(from))) {
-    fs::create_directory(to);
+    // What was private stays so.
+    if (fs::create_directory(to)) fs::permissions(to, status(from).permissions() | fs::perms::owner_all);
     for (const fs::path& inside : contents_of(from)) copy_missing(inside, to / inside.filename());
     vehicle::sync_to_disk(to);
   } else if (exists(symlink_status(to))) {

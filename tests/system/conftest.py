@@ -10,6 +10,7 @@ import shlex
 import signal
 import subprocess
 import sys
+import tempfile
 import textwrap
 from pathlib import Path
 
@@ -231,6 +232,15 @@ def heater(root, tmp_path):
         return vehicle
 
     return write
+
+
+@pytest.fixture
+def other_volume(tmp_path):
+    others = [one for one in ("/dev/shm", "/var/tmp") if os.stat(one).st_dev != tmp_path.stat().st_dev]
+    if not others:
+        pytest.skip("no second file system")
+    with tempfile.TemporaryDirectory(dir=others[0]) as folder:
+        yield Path(folder)
 
 
 @pytest.fixture

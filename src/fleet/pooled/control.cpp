@@ -332,11 +332,11 @@ std::string Control::inspect(const pool::RemoteFolder& folder, const std::string
 // The record comes first. The disks of a flying vehicle then hold at least what it says that they do.
 void Control::copy_run(const pool::RemoteFolder& from, const fs::path& to) const {
   fs::remove_all(to);
-  pool::fetch_file(client_->connection(), from, std::string(record::kRecordFile), 0, to);
-  for (const auto& [file, listed] : pool::list_files(client_->connection(), from)) {
-    if (file != record::kRecordFile && file != "pids.json" && file != "pids.json.new")
-      pool::fetch_file(client_->connection(), from, file, listed.mode, to);
-  }
+  const std::string first(record::kRecordFile);
+  pool::fetch_files(client_->connection(), from, {{first, {}}}, to);
+  pool::Listing files = pool::list_files(client_->connection(), from);
+  for (const char* name : {first.c_str(), "pids.json", "pids.json.new"}) files.erase(name);
+  pool::fetch_files(client_->connection(), from, files, to);
 }
 
 fs::path Control::fetch(std::uint64_t item) {

@@ -4,6 +4,7 @@
 #include "os/held_folder.hpp"
 #include "record/chunk_file.hpp"
 #include "store/earlier_runs.hpp"
+#include "store/moving.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -72,12 +73,16 @@ void move_in(const fs::path& fleet, std::uint64_t item) {
   const fs::path whole = whole_copy_of(fleet, item);
   const fs::path home = fleet / folder_name(item);
   if (!fs::exists(whole)) return;
-  store::move_run(whole, home);
+  store::move_rest_of_run(whole, home);
   // What its programs have written there.
   for (const fs::path& rest : std::vector<fs::path>(fs::directory_iterator(whole), {})) {
     fs::path place = home / rest.filename();
-    while (fs::exists(place) && place != store::mark_of(home, "run")) place += ".new";
-    fs::rename(rest, place);
+    if (place == store::mark_of(home, "run") && fs::exists(place)) {
+      fs::remove(rest);
+      continue;
+    }
+    while (fs::exists(place)) place += ".new";
+    store::move_with_links(rest, place);
   }
   vehicle::sync_to_disk(home);
   vehicle::sync_to_disk(fleet);

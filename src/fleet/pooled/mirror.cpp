@@ -103,11 +103,10 @@ bool Mirror::copy_news(const pool::RemoteFolder& from) {
   if (is_new) fs::remove(folder / newest);
   append(from, newest);
   if (is_new) {
-    const pool::Listing files = pool::list_files(control_.connection(), from);
+    const pool::Listing files =
+        pool::list_files(control_.connection(), from, std::string(record::kVolumeFolder));
     for (const auto& [file, listed] : files) {
-      if (listed.bytes != 0 && file.starts_with(record::kVolumeFolder) &&
-          size_of(folder / file) < listed.bytes)
-        append(from, file);
+      if (listed.bytes != 0 && size_of(folder / file) < listed.bytes) append(from, file);
     }
     // Those that --keep has dropped.
     for (const record::Volume volume : record::volumes_in(folder)) {

@@ -165,7 +165,7 @@ void set_runs_aside(const fs::path& folder, const Charter& charter) {
   const fs::path shelf = folder / charter.earlier;
   for (const auto& [item, run] : runs_to_resume(folder)) {
     const fs::path aside = shelf / folder_name(item);
-    if (run != aside) store::move_with_links(run, aside);
+    if (run != aside) store::move_with_links(run, aside, store::Onto::its_copy);
     if (stamp_of(aside) == charter.resumed.at(item) || read_logbook(folder, item).landing) continue;
     throw vehicle::InputError(fmt::format(
         "{} has changed since the fleet was resumed from it; end the fleet with `kestrel pool cancel {}`",
@@ -219,10 +219,12 @@ EarlierRun::EarlierRun(pool::Connection& connection, const pool::Workplace& plac
     : folder(place.scratch / pool::unique_name()) {
   const auto fetch = [this, &connection,
                       from = pool::RemoteFolder{command_of(place.job), folder_name(item)}] {
-    for (const auto& [file, listed] : pool::list_files(connection, from)) {
-      if (std::error_code absent; wanted_ && fs::file_size(folder / file, absent) != listed.bytes)
-        pool::fetch_file(connection, from, file, listed.mode, folder);
-    }
+    pool::Listing files = pool::list_files(connection, from);
+    std::erase_if(files, [&](const auto& one) {
+      std::error_code absent;
+      return fs::file_size(folder / one.first, absent) == one.second.bytes;
+    });
+    pool::fetch_files(connection, from, files, folder, wanted_);
   };
   unchanged_ = std::async(std::launch::async, [this, fetch, stamp = std::move(stamp)] {
     while (wanted_ && !pool::attempt(fetch)) std::this_thread::sleep_for(200ms);

@@ -157,3 +157,30 @@ def test_a_server_that_alone_has_kept_its_disk_joins_the_others_again(make_pool,
     pool.submit("campaign", six, "--seeds", 2, "--duration", 0.1, "--no-random-faults", "--out", "out").wait(
         0
     )
+
+
+def test_a_server_is_not_taken_for_one_whose_name_contains_its_own(make_pool):
+    pool = make_pool(3, network=True)
+    for machine, port in zip(pool.servers, [2700, 27001, 27002]):
+        machine.enter, machine.serve = pool.enter, f"127.0.0.1:{port}"
+    pool.environment["KESTREL_POOL"] = ",".join(machine.serve for machine in pool.servers)
+    for machine in pool.servers:
+        machine.start(cores=0)
+
+    # The server that a command reaches answers first, and each command draws one.
+    def is_always_up():
+        return all(server["state"] == "up" for _ in range(8) for server in pool.status()["servers"])
+
+    eventually(is_always_up, "eight commands in a row find every server up", 120)
+
+
+def test_another_version_of_the_server_is_refused_before_it_touches_a_file(make_pool, tmp_path):
+    pool = make_pool()
+    (newer := tmp_path / "nats-server").write_text(
+        '#!/bin/sh\n[ "$1" = --version ] || touch started\necho nats-server: v2.10.4'
+    )
+    newer.chmod(0o755)
+    machine = pool.servers[0].start(PATH=f"{tmp_path}:{pool.environment['PATH']}")
+    machine.join.wait(2)
+    assert "needs version 2.9 of nats-server" in machine.join.output() and "v2.10.4" in machine.join.output()
+    assert not list(tmp_path.rglob("started"))

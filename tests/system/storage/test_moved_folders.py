@@ -4,8 +4,6 @@ import os
 import shutil
 import subprocess
 import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 from preload import preload
@@ -34,15 +32,6 @@ def refused(six, tmp_path):
     """A vehicle that is refused only after the earlier run has been set aside."""
     (tmp_path / "refused.toml").write_text(six.read_text() + NO_PLANT)
     return tmp_path / "refused.toml"
-
-
-@pytest.fixture
-def other_volume(tmp_path):
-    others = [one for one in ("/dev/shm", "/var/tmp") if os.stat(one).st_dev != tmp_path.stat().st_dev]
-    if not others:
-        pytest.skip("no second file system")
-    with tempfile.TemporaryDirectory(dir=others[0]) as folder:
-        yield Path(folder)
 
 
 @pytest.mark.parametrize(
