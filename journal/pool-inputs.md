@@ -52,6 +52,8 @@ The further run of each worker depends on chance, so only the printed verdict co
 - **Two equal rehearsals do not show that a program repeats itself.** A slow clock ticks later. So a refusal makes the command rehearse a third time, and a difference makes both sides fly again.
   The pool's second flight goes to the same machine, or one odd worker would look like a program that does not repeat.
 - **A rehearsal can use up a crash that happens only once.** An old test showed that: the fleet passed, with a warning. Such a job now cannot pass.
+- **The submitter's own flights write files.** A log that travelled then looked edited, which switched every comparison off, and a new file became a decoy. A model tester found both.
+  The decoys are now listed before the first flight, and what such a flight writes is no edit.
 - **A fleet's rehearsal was a campaign's run,** and so ignored `--stall-limit`. It is now flown as the fleet's vehicles are.
 
 A fleet's vehicle is compared after it has landed, and not by a standby on the submitter. The command need not be running during the flight, the journal of injections is then complete, and the sort is known.

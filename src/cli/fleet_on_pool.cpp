@@ -85,13 +85,16 @@ pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send
                                  {"vehicle", to_toml(vehicle)},
                                  {"scenario", to_toml(kind.job.scenario, vehicle)},
                                  {"provenance", record::fields_of(kind.options.provenance)},
-                                 {"start", campaign::nodes_in(campaign::start_programs(kind.job, scratch))}});
+                                 {"start", pool::Json::array()}});
     if (kind.given.keep_s) job.plan["kinds"].back()["keep_s"] = *kind.given.keep_s;
   }
   job.plan["compared_ns"] = compared.count();
   if (programs.empty()) return job;
-  job.rehearsal = pool::rehearse([&] { return desk_with(scratch).rehearse(job); });
-  pool::add_files(job, programs, send);
+  pool::add_files(job, programs, send, [&] {
+    for (pool::Json& plan : job.plan["kinds"])
+      plan["start"] = campaign::nodes_in(campaign::start_programs(kinds.at(plan.at("item")).job, scratch));
+    job.rehearsal = pool::rehearse([&] { return desk_with(scratch).rehearse(job); });
+  });
   return job;
 }
 

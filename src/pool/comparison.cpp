@@ -49,7 +49,7 @@ std::string change_since_submission(const Job& job) {
   if (std::error_code gone; !std::filesystem::equivalent(job.folders.at(0), ".", gone))
     return "the job was submitted from " + job.folders[0];
   for (const File& file : job.files) {
-    if (provenance::input("", file.path).sha256 != file.sha256)
+    if (!job.rehearsal.outputs.contains(file.path) && provenance::input("", file.path).sha256 != file.sha256)
       return file.path + " has changed since the job was submitted";
   }
   return "";

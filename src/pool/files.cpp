@@ -99,7 +99,8 @@ std::string contents_of(const File& file, const fs::path& copies) {
   return bytes;
 }
 
-void add_files(Job& job, const vehicle::Programs& programs, std::span<const std::string> more) {
+void add_files(Job& job, const vehicle::Programs& programs, std::span<const std::string> more,
+               const std::function<void()>& fly_first) {
   const auto name_of = [](const fs::path& path) { return fs::absolute(path).lexically_normal().string(); };
   Paths paths;
   for (const std::vector<std::string>& words : programs) {
@@ -140,11 +141,8 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
   if (total > kMostBytes || paths.size() > kMostFiles)
     throw InputError(fmt::format(
         "a job can take {} files and 1 GiB to the pool; install the rest on its machines", kMostFiles));
-  for (const auto& [name, path] : by_name) {
-    const std::string bytes = read_bytes(path);
-    job.files.push_back(
-        {name, sha256_of(bytes), bytes.size(), ::access(path.c_str(), X_OK) == 0, links[name]});
-  }
+  for (const auto& [name, path] : by_name)
+    job.files.push_back({name, "", 0, ::access(path.c_str(), X_OK) == 0, links[name]});
   // A path may lead through a folder that has none of the files, and back.
   for (const fs::path& path : paths) {
     for (fs::path so_far; const fs::path& step : fs::absolute(path)) {
@@ -153,6 +151,24 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
     }
   }
   job.unsent = unsent_files(job);
+  const fs::file_time_type began = fs::file_time_type::clock::now();
+  fly_first();
+  std::erase_if(job.files, [&](const File& file) { return !is_file(by_name.at(file.path)); });
+  for (File& file : job.files) {
+    const std::string bytes = read_bytes(by_name.at(file.path));
+    file.sha256 = sha256_of(bytes);
+    file.bytes = bytes.size();
+  }
+  note_outputs(job, began);
+}
+
+void note_outputs(Job& job, fs::file_time_type began) {
+  for (const File& file : job.files) {
+    std::error_code gone;
+    if (!file.executable && !file.path.ends_with(".py") && fs::last_write_time(file.path, gone) >= began &&
+        !gone)
+      job.rehearsal.outputs.insert(file.path);
+  }
 }
 
 std::string file_left_behind(const Job& job, std::string failure) {

@@ -34,8 +34,9 @@ struct Rehearsal {
   Trace trace{};
   bool history_repeats = false;
   bool failures_repeat = false;
-  std::string stray_failure{};  // in only one of the submitter's flights. The job must not pass.
+  std::string stray_failure{};      // in only one of the submitter's flights. The job must not pass.
+  std::set<std::string> outputs{};  // files of the job that the submitter's flights write: see note_outputs()
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rehearsal, trace, history_repeats, failures_repeat, stray_failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rehearsal, trace, history_repeats, failures_repeat, stray_failure, outputs)
 
 }  // namespace kestrel::pool

@@ -68,10 +68,10 @@ std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool:
   Charter earlier = read_charter(spec.folder);
   complete_plan(job, earlier);
   if (pool::id_of(job) == earlier.job) {
-    // A fleet that has taken off is held to the rehearsal that it began with.
+    // A fleet that has taken off is held to the rehearsal and the decoys that it began with.
     if (has_blank_logbooks(spec.folder, earlier) && read_deeds(spec.folder).empty())
       write_submitted(spec.folder, {job, this_command()});
-    job.rehearsal = read_submitted(spec.folder).value().job.rehearsal;
+    job = read_submitted(spec.folder).value().job;
     return earlier;
   }
   const std::optional<pool::Posting> posting = posting_of(earlier, connection);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "fleet/pooled/resume.hpp"
+#include "pool/files.hpp"
 #include "sim/affinity.hpp"
 
 namespace kestrel::fleet::pooled {
@@ -10,9 +11,9 @@ namespace kestrel::fleet::pooled {
 namespace fs = std::filesystem;
 using Kind = pool::Finding::Kind;
 
-Examiner::Examiner(const pool::Job& job, const Charter& charter, pool::Client& client, const fs::path& folder,
+Examiner::Examiner(pool::Job job, const Charter& charter, pool::Client& client, const fs::path& folder,
                    const Desk& desk)
-    : job_(job),
+    : job_(std::move(job)),
       charter_(charter),
       client_(client),
       folder_(folder),
@@ -30,6 +31,7 @@ pool::Finding Examiner::examine(std::uint64_t item, const Landing& landing) {
   if (open != open_.end() && open->second.landing.folder.path == landing.folder.path) {
     const std::optional<pool::Trace> own = open->second.flight->poll();
     if (!own) throw pool::Unavailable("it is being compared");
+    note_outputs();
     open_.erase(open);
     return note(item, landing, judge(item, landing, *own));
   }
@@ -45,11 +47,16 @@ pool::Finding Examiner::examine(std::uint64_t item, const Landing& landing) {
       !(sort_is_open || sorts_.contains(sort)) || !(machine_is_open || machines_.contains(machine));
   if (!is_first && !sort_is_open && !machine_is_open) return {};
   if (is_first && open_.size() < sim::allowed_cores().size()) {
+    note_outputs();
     if (std::string change = pool::change_since_submission(job_); !change.empty())
       return note(item, landing, {Kind::unknown, change});
     open_[item] = {landing, fly(item, landing)};
   }
   throw pool::Unavailable("it waits for a comparison");
+}
+
+void Examiner::note_outputs() {
+  for (const auto& [item, one] : open_) pool::note_outputs(job_, one.began);
 }
 
 void Examiner::attend() {

@@ -17,8 +17,8 @@ struct Desk {
 
 class Examiner {
  public:
-  Examiner(const pool::Job& job, const Charter& charter, pool::Client& client,
-           const std::filesystem::path& folder, const Desk& desk);
+  Examiner(pool::Job job, const Charter& charter, pool::Client& client, const std::filesystem::path& folder,
+           const Desk& desk);
 
   // Throws pool::Unavailable until it knows. The finding is `none` if another vehicle stands for this one.
   pool::Finding examine(std::uint64_t item, const Landing& landing);
@@ -37,13 +37,15 @@ class Examiner {
   struct Case {
     Landing landing;
     std::unique_ptr<TracingFlight> flight;
+    std::filesystem::file_time_type began = std::filesystem::file_time_type::clock::now();
   };
 
   [[nodiscard]] std::unique_ptr<TracingFlight> fly(std::uint64_t item, const Landing& landing) const;
+  void note_outputs();
   pool::Finding judge(std::uint64_t item, const Landing& landing, const pool::Trace& own);
   pool::Finding note(std::uint64_t item, const Landing& landing, const pool::Finding& finding);
 
-  const pool::Job& job_;
+  pool::Job job_;
   const Charter& charter_;
   pool::Client& client_;
   const std::filesystem::path folder_;

@@ -77,6 +77,11 @@ class Desk:
         (self.folder / "gauge.py").write_text(GAUGE.format(line=line, tick=tick, excluded=excluded))
         (self.folder / "gauge.py").chmod(0o755)
 
+    def add_line(self, line):
+        """For every tick."""
+        program = self.folder / "gauge.py"
+        program.write_text(program.read_text().replace("self.ticks += 1", f"self.ticks += 1; {line}"))
+
     def start(self, words, where, *options):
         name = f"{words[0]}-{where}"
         words = [self.pool.binary, *words, *options, "--out", self.pool.folder / name]
@@ -274,3 +279,21 @@ def test_a_failure_in_one_rehearsal_is_not_flown_away(pool, tmp_path, words, sta
     command = desk.start(words, "pooled")
     command.wait(status)
     assert "too hot" in command.output() and "rehearsal" in command.output()
+
+
+@pytest.mark.parametrize("tick", [1, AFTER_IT - 1], ids=["early", "late"])
+def test_a_program_that_writes_a_file_which_travels_is_still_compared(pool, tick):
+    log = "../far/gauge.log"
+    desk = Desk(pool, "assert 'GAIN' not in os.environ", AFTER_IT)
+    desk.add_line(f"self.ticks == {tick} and open('{log}', 'a').write('up')")
+    (desk.folder / log).touch()
+    for words in CAMPAIGN, FLEET:
+        command = desk.start(words, "pooled", "--send", log)
+        command.wait(2)
+        assert "flies it otherwise than this machine" in command.output()
+
+
+@pytest.mark.parametrize("words", [CAMPAIGN, FLEET], ids=lambda words: words[0])
+def test_a_file_that_the_rehearsal_makes_is_not_taken_for_an_input(pool, words):
+    desk = Desk(pool, "open('boots', 'a').write('x'); open('boots').read()")
+    desk.start(words, "pooled").wait(0)
