@@ -17,6 +17,7 @@ Only an answer that names the asker's nonce stops a node, so nothing that an ear
 With it, the computers never lost their membership in the same trial.
 
 We first meant the elder to be the one that had started first. Then a board that returns from a pause would put out the spare that had taken its place. So a node's age counts from the end of the last silence that it noticed.
+That still failed half the time, since the board that woke read the spare's first question, from when both were new. An answer now counts only for the age that its asker still states.
 Each compares its present age with the other's of a moment ago, so both can find themselves the elder. The greater nonce then stays.
 
 No bus with arbitration has tried this. Two questions with one identifier and different bytes collide there if they start in the same bit, until one sender is error-passive.

@@ -16,7 +16,7 @@ constexpr std::uint32_t kMostInClaim = (1U << kNonceBits) - 1;
 
 struct Claim {
   std::uint64_t nonce : kNonceBits = 0;
-  std::uint64_t detail : kNonceBits = 0;  // the asker's tenure in ms, or the nonce of the one that is told
+  std::uint64_t detail : kNonceBits = 0;  // the asker's tenure in ms, or the receipt for its question
   std::uint64_t tells : 1 = 0;
   std::uint64_t seal : 21 = 0;  // by the plan's fingerprint
 };
@@ -27,6 +27,11 @@ constexpr std::uint32_t kClaimExtension =
 
 std::uint32_t claim_id(const protocol::core::Plan& plan, NodeId node) {
   return plan.id(protocol::core::Kind::plea, node) << can::kExtensionBits | kClaimExtension;
+}
+
+// One that has been paused reads old questions, and its answers to those must not count.
+std::uint32_t receipt_for(std::uint32_t nonce, std::uint32_t tenure_ms) {
+  return (nonce + tenure_ms) & kMostInClaim;
 }
 
 }  // namespace
@@ -55,6 +60,11 @@ std::uint32_t Identity::tenure_ms(Nanos now) const {
   return std::clamp<std::int64_t>((now - hearing_since_) / std::chrono::milliseconds(1), 1, kMostInClaim);
 }
 
+// It stands for a while, so that an answer can come.
+std::uint32_t Identity::stated_tenure_ms(Nanos now) const {
+  return now < asked_at_ + silence_ ? stated_ms_ : tenure_ms(now);
+}
+
 void Identity::hear(const can::Frame& frame, Nanos now) {
   if (now >= std::exchange(heard_at_, now) + silence_) hearing_since_ = now;
   if (!is_claim(plan_, frame)) {
@@ -64,29 +74,35 @@ void Identity::hear(const can::Frame& frame, Nanos now) {
   if (frame.id != claim_id(plan_, self_)) return;
   const Claim said = kClaim.value(frame);
   const std::uint32_t other = said.nonce;
-  if (said.tells != 0) {
+  const std::uint32_t detail = said.detail;
+  if (said.tells != 0 && detail == receipt_for(nonce_, stated_tenure_ms(now))) {
     // Each may have found itself the elder, by the time that a frame takes.
-    must_stop_ |= said.detail == nonce_ && !(told_ == other && nonce_ > other);
-  } else if (std::pair(tenure_ms(now), nonce_) > std::pair(std::uint32_t{said.detail}, other)) {
-    to_tell_ = other;
+    must_stop_ |= told_ != other || nonce_ < other;
+  } else if (said.tells == 0 && std::pair(tenure_ms(now), nonce_) > std::pair(detail, other)) {
+    to_tell_ = Asker{other, detail};
   } else {
+    to_tell_.reset();
+    told_.reset();
     asks_ = true;
   }
 }
 
 std::optional<can::Frame> Identity::poll(Nanos now) const {
   if (must_stop_ || (!asks_ && !to_tell_)) return std::nullopt;
-  return kClaim.frame(claim_id(plan_, self_), {nonce_, to_tell_.value_or(tenure_ms(now)), to_tell_ ? 1U : 0U},
-                      plan_.fingerprint);
+  const Claim claim = to_tell_ ? Claim{nonce_, receipt_for(to_tell_->nonce, to_tell_->tenure_ms), 1}
+                               : Claim{nonce_, stated_tenure_ms(now)};
+  return kClaim.frame(claim_id(plan_, self_), claim, plan_.fingerprint);
 }
 
 void Identity::on_written(Nanos now) {
-  if (to_tell_) {
-    told_ = std::exchange(to_tell_, std::nullopt);
-  } else {
-    asks_ = false;
-    asked_at_ = now;
+  if (const std::optional<Asker> asker = std::exchange(to_tell_, std::nullopt)) {
+    told_ = asker->nonce;
+    return;
   }
+  asks_ = false;
+  if (now < asked_at_ + silence_) return;
+  stated_ms_ = tenure_ms(now);
+  asked_at_ = now;
 }
 
 IdentityGuard::IdentityGuard(const protocol::core::Plan& plan, const vehicle::Vehicle& vehicle, NodeId self,

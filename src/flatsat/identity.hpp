@@ -34,8 +34,14 @@ class Identity {
   [[nodiscard]] bool must_stop() const { return must_stop_; }
 
  private:
+  struct Asker {
+    std::uint32_t nonce = 0;
+    std::uint32_t tenure_ms = 0;
+  };
+
   [[nodiscard]] bool is_own(const can::Frame& frame) const;
   [[nodiscard]] std::uint32_t tenure_ms(Nanos now) const;
+  [[nodiscard]] std::uint32_t stated_tenure_ms(Nanos now) const;
 
   const protocol::core::Plan& plan_;
   NodeId self_;
@@ -45,9 +51,10 @@ class Identity {
   Nanos hearing_since_ = kLongAgo;
   Nanos heard_at_ = kLongAgo;
   Nanos asked_at_ = kLongAgo;
+  std::uint32_t stated_ms_ = 0;  // then
   bool asks_ = true;
-  std::optional<std::uint32_t> to_tell_;  // a nonce, as is the next
-  std::optional<std::uint32_t> told_;
+  std::optional<Asker> to_tell_;
+  std::optional<std::uint32_t> told_;  // a nonce
   bool must_stop_ = false;
 };
 

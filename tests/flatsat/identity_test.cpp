@@ -61,6 +61,19 @@ TEST_F(Twins, OneThatWasAwayGivesWayToItsReplacement) {
   EXPECT_FALSE(spare.must_stop());
 }
 
+TEST_F(Twins, SoItDoesAlthoughItThenReadsTheSparesFirstQuestion) {
+  Identity first = make(2);
+  send(first);
+  listen_for(10s, {&first});
+  Identity spare = make(1);
+  const can::Frame question = send(spare);
+  listen_for(100ms, {&spare});
+  first.hear(question, now_);
+  talk(first, spare);
+  EXPECT_TRUE(first.must_stop());
+  EXPECT_FALSE(spare.must_stop());
+}
+
 TEST_F(Twins, OneStaysAlthoughEachTellsTheOtherToStop) {
   Identity low = make(1);
   Identity high = make(2);

@@ -8,13 +8,16 @@ NO_SEGMENT = VEHICLE.partition("segment =")[0] + (
     '{name = "fc-c", role = "computer"}, {name = "gw"}]\n'
     'stream = [{name = "speed", sender = "gw", class = "control", bytes = 8, period_ms = 20}]'
 )
-AGAIN = """again() { timeout 3 kestrel node --can vcan0 /in/vehicle.toml $1 --dir $2 2>$2.said; echo $? >>$2.said; }
+AGAIN = """again() {
+  timeout 3 kestrel node --can vcan0 /in/vehicle.toml $1 --dir $2 2>$2.said; echo $? >>$2.said
+}
 """
 OUT = "no longer a member"
 
 
 def test_the_newcomer_is_refused_and_nobody_notices(binary, kestrel, tmp_path):
-    script = "start $all; sleep 1; again gw sensor; again fc-c computer; sleep 0.3; cat *.log >so-far; stop TERM $all"
+    script = """start $all; sleep 1; again gw sensor; again fc-c computer
+        sleep 0.3; cat *.log >so-far; stop TERM $all"""
     out = run_on_bench(binary, tmp_path, AGAIN + script, NO_SEGMENT)
     for folder, node in ("sensor", "gw"), ("computer", "fc-c"):
         assert (

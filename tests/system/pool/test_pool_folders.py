@@ -20,7 +20,7 @@ def litter():
         pathlib.Path(folder, str(number)).write_bytes(contents(number))
 """
 # Some are just around the size of the pieces in which they travel.
-CONTENTS = "contents = lambda number: bytes([number % 251]) * ((512 << 10) + number - 1 if number < 3 else number % 7)"
+CONTENTS = "contents = lambda n: bytes([n % 251]) * ((512 << 10) + n - 1 if n < 3 else n % 7)"
 
 
 def assert_has_the_litter(run):
