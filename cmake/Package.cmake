@@ -8,8 +8,8 @@ install(PROGRAMS scripts/shards.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/kest
 # What a firmware build needs, laid out as in the source: see docs/porting.md.
 set(firmware DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel/src COMPONENT common)
 install(DIRECTORY src/can src/protocol src/firmware ${firmware} FILES_MATCHING PATTERN *.?pp PATTERN canely EXCLUDE)
-install(DIRECTORY src/node ${firmware} FILES_MATCHING PATTERN *.hpp)
-install(DIRECTORY src/api src/vehicle ${firmware} FILES_MATCHING REGEX "/(kestrel.hpp|vehicle..pp|signal.hpp)$")
+install(DIRECTORY src/node src/vehicle ${firmware} FILES_MATCHING PATTERN *.hpp)
+install(DIRECTORY src/api src/vehicle ${firmware} FILES_MATCHING REGEX "/(kestrel.hpp|vehicle.cpp)$")
 install(DIRECTORY port DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel COMPONENT common
   FILES_MATCHING PATTERN *.?pp PATTERN record_tape.cpp EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/kestrel COMPONENT common)
