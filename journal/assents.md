@@ -53,8 +53,10 @@ None was by a split from a minority, of 2,730 in the first three.
 | A carry took a frame whose sender had sent over 20 since | 1 | A computer is taken to remember more. Other senders still show it. |
 | A reader missed a vouch, and took the objection for a babbler's | 1 | It needs an unbroken bus. |
 | A sender with two failed frames sent no complete veto | 1 | None |
-| An error-passive sender rested after a 30 ms outage | 2 | The computers wait out that rest. Only one of the two was traced. |
+| An error-passive sender rested after a 30 ms outage | 2 | The computers wait out that rest. |
 | One error in the objection, with three computers | 1 | An error prolongs the wait, and the analysis pays for it. |
+
+With all three patches, the default size delivers none of 4,275. Nor do 5,445 fresh cases on `six-nodes`, one mailbox and stock adapters.
 
 ## Wrong guesses
 
@@ -71,8 +73,8 @@ The design is in [`experiments/assents`](../experiments/assents/README.md). It w
 
 - No campaign has been compared, so its failures, exclusions and restarts are unknown.
 - `OtherPlan.OnlyOneOfTwoBusyGroupsGoesOnAfterACut` fails on one seed with stock adapters. About a dozen stored runs moved, and were not read again after the last changes.
-- The adversary's figure is from before the steps for brief cuts. `analyze --proof`, the Cortex-M4 budgets, the mutants and lint have not been run.
-- The last patch lengthens the bounds of vehicles with up to three computers, by an amount that was not measured.
+- The adversary's figure is from before the steps for brief cuts. The Cortex-M4 budgets, the mutants and lint have not been run.
+- Kestrel-9's proved bounds are unchanged. But the last patch takes the attitude bound of `six-nodes` from 1.72 to 2.61 ms, and so costs it its proof. Its term counts every loss in the whole bound, which is more than can fall in the wait.
 
 It also leaves these:
 
