@@ -21,6 +21,10 @@ Programs may write their results in the working directory, so what a run has wri
 At first the campaign's trial start of the programs stayed in the real directory, so that a program could signal through it. That was wrong: every run then found the files of that start,
 and a bug in a first boot passed every seed. The limit was also 256 entries at first, and `os.walk` does not enter the link that stood for a larger folder.
 
+That has a price. A program can no longer signal to an outside process through a relative path, and the check that first showed the changed program does just that.
+It now waits for a file that it never sees, and passes only with absolute paths. One design would serve both, and is not built: make the trial start in the real directory, and if that
+changes the directory, fly each seed that passes a second time, from a copy that was taken before.
+
 ## Programs that change
 
 Copying the programs would move them away from their libraries and modules. So each run looks at their inodes and times before and after. If those differ, the run is flown again,

@@ -73,6 +73,7 @@ The design is in [`experiments/assents`](../experiments/assents/README.md). It w
 
 - No campaign has been compared, so its failures, exclusions and restarts are unknown.
 - `OtherPlan.OnlyOneOfTwoBusyGroupsGoesOnAfterACut` fails on one seed with stock adapters. About a dozen stored runs moved, and were not read again after the last changes.
+- On an earlier build, the two `slow-start` runs of the corpus broke Durability. That was neither traced nor tried again, and comes first.
 - The adversary's figure is from before the steps for brief cuts. The Cortex-M4 budgets, the mutants and lint have not been run.
 - Kestrel-9's proved bounds are unchanged. But the last patch takes the attitude bound of `six-nodes` from 1.72 to 2.61 ms, and so costs it its proof. Its term counts every loss in the whole bound, which is more than can fall in the wait.
 
