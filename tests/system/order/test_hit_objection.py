@@ -1,4 +1,4 @@
-"""Most of three computers misread a frame, and one flip then makes its sender's objection go a second time."""
+"""Most of three computers misread a frame, and one flip then makes the objection go a second time."""
 
 from pathlib import Path
 
