@@ -100,6 +100,8 @@ class Probe:
             for line in history
             if line["ev"] == "deliver" and (line["stream"], line["data"]) not in sent
         }
+        if any(line.get("kind") == "driven_off" and line["node"] == frame.sender for line in history):
+            when = "with the sender's stock adapter driven bus-off"
         self.counts[when] += 1
         if misled:
             self.counts[when + ", WRONG"] += 1
