@@ -177,7 +177,8 @@ class Trial:
         findings = judge(self.kestrel, self.folder)
         summary = json.loads((self.folder / "run/summary.json").read_text())
         for failure in summary["program_failures"]:
-            findings.breach("calls/program-failed", str(failure))
+            if failure["cause"] != "trigger":
+                findings.breach("calls/program-failed", str(failure))
         if self.name == "twin":
             self.fly_twin(summary, findings)
         own = [

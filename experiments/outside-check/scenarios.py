@@ -247,6 +247,31 @@ class Script:
             for distance in CRC_POLYNOMIAL:
                 self.add("flip", start, bit=first + distance, seen_by=readers, **a_class)
 
+    def triggered(self) -> None:
+        """Faults that follow a step of the recovery from an earlier one."""
+        draw = self.draw
+        for at in self.instants(draw.one_of(1, 2, 4)):
+            self.fault("crash swap power_cycle power_swap majority", at, draw.ms(25, 60))
+            first = len(self.faults)
+            self.fault("crash pause link_down split power_cycle babble burst", at, self.any_length())
+            event = draw.one_of(
+                {"view": "shrinks"}, {"view": "grows"}, {"frame": "snapshot"}, {"frame": "reply"}
+            )
+            for fault in self.faults[first:]:
+                fault |= {"after": event, "delay_ms": draw.ms(0, draw.one_of(0.1, 3))}
+                if "node" in fault and draw.chance(0.7):
+                    fault["node"] = "that"
+
+    def eras(self) -> None:
+        """Dozens of restarts of the group, some of which leave a computer behind."""
+        at = 100.0
+        for _ in range(self.draw.one_of(10, 40)):
+            self.fault("power_cycle power_cycle majority power_swap", at, self.draw.ms(1, 10))
+            if self.draw.chance(0.15):
+                self.fault("crash sync_fail link_down", at - self.draw.ms(0, 20), self.draw.ms(30, 400))
+            at += self.draw.ms(40, 130) * (4 if self.vehicle.stock else 1)
+        self.outlast_faults()
+
     def signals(self) -> None:
         self.scattered("last_bit burst bus_down")
         self.add("restart", 100, every_ms=self.draw.one_of(70, 150))
@@ -373,6 +398,8 @@ MIXES = {
     "refills": Mix(Script.broken_refills, vehicles.small, link=0.5),
     "seals": Mix(Script.seals, vehicles.sealing, link=0.5),
     "misreadings": Mix(Script.misreadings, vehicles.small),
+    "triggers": Mix(Script.triggered, vehicles.small),
+    "eras": Mix(Script.eras, vehicles.sparse),
     "signals": Mix(Script.signals),
     "resume": Mix(Script.resumes),
     "twin": Mix(Script.scattered),
