@@ -35,7 +35,7 @@ def test_a_run_whose_node_is_killed_from_outside_is_run_again(make_pool):
     rig.hold(2)
     submit = rig.submit()
     rig.await_start(2)
-    (pids,) = machine.folder.glob("jobs/*/scratch/running-*/pids.json")
+    (pids,) = machine.folder.glob("jobs/*/scratch/running-*/run/pids.json")
     os.kill(json.loads(pids.read_text())["b"], signal.SIGKILL)
     rig.hold()
     rig.expect_one_machines_results(submit)
