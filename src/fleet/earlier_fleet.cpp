@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 
 // Each line has a vehicle, and the least and most parts that its fleet flew without it. The last one counts.
 constexpr const char* kNewcomers = "newcomers.txt";
-// A line for each resume of a shard: how many vehicles the whole fleet then had, and which resume that was.
+// A line for each resume that finds vehicles missing: how many vehicles the whole fleet then had, and which
+// resume that was.
 constexpr const char* kSizes = "sizes.txt";
 
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
@@ -171,7 +172,7 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
 void note_newcomers(const Spec& spec, std::span<const std::uint64_t> items) {
   const fs::path file = spec.folder / kNewcomers;
   if (std::error_code absent; !spec.resume) remove(spec.folder / kSizes, absent);
-  if (spec.resume && spec.shard && !items.empty()) {
+  if (spec.resume && spec.shard && !items.empty() && std::ssize(items_in(spec.folder)) < spec.vehicles) {
     const shard::Resumes now = next_resume(spec, items);
     std::ofstream(spec.folder / kSizes, std::ios::app)
         << fmt::format("{} {} {}\n", spec.vehicles, now.least, now.most);

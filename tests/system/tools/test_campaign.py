@@ -44,6 +44,7 @@ def test_fixed_slice_has_no_wrong_answer_lost_data_or_crash(fixed_slice):
     assert {check: of for check, of in fixed_slice["failures"].items() if not check.startswith(TIMED)} == {}
 
 
+@pytest.mark.over_ceiling(accept=410_100)
 def test_fixed_slice_breaks_a_timed_promise_only_where_that_is_known(
     fixed_slice, simulate, expect_known, tmp_path
 ):

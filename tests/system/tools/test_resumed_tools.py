@@ -106,8 +106,8 @@ def test_a_replay_from_another_folder_finds_a_programs_files(kestrel, heater, en
 
 def test_a_wider_protect_does_not_reach_back_into_earlier_parts(kestrel, six, tmp_path):
     faults = [
-        '{kind="crash", node="fc-c", at_ms=100, restart_after_ms=2000}',
-        '{kind="crash", node="fc-b", at_ms=2200, restart_after_ms=20, disk="empty"}',
+        '{kind="crash", node="fc-c", at_ms=2000, restart_after_ms=20, disk="empty"}',
+        '{kind="crash", node="fc-b", at_ms=4200, restart_after_ms=20, disk="empty"}',
     ]
     kestrel("run", six, *QUICK, 6, "--inject", ",".join(faults), "--out", tmp_path / "run")
     assert summary_of(tmp_path / "run")["refused"] > 100
