@@ -62,9 +62,9 @@ They had 12 and 56 failures. Late accepts were 6 and 13 of those, and deadlines 
 | --- | --- | --- |
 | The gates choose a cable for a node that has failed, or that has no vote. | Kestrel-9's 1566; 0903, 2092, 2667, 3316, 3623, 4666 | Sorted by their faults alone. |
 | A joiner has a stale log, or a leaver an old view. | Kestrel-9's 0478 and 1571; 4735 | Cured. |
-| One computer is missing, one disk blank and one failing. | Kestrel-9's 0769; 0021 | [No design can work](bugs/old-blank-and-missing-hide-a-skipped-era.md). |
+| One computer is missing, one disk blank and one failing. | Kestrel-9's 0769; 0021 | [No design can work](bugs/recovery/old-blank-and-missing-hide-a-skipped-era.md). |
 | A voter fails while another computer rejoins, late in a third's removal time. | 2892, 4810 | Open. A computer with a log and no vote is silent, so the others' timeouts do not run. |
-| A node fails between its join and the first view. | Kestrel-9's 0413 | [Open](bugs/joiner-fails-before-the-first-view.md). |
+| A node fails between its join and the first view. | Kestrel-9's 0413 | [Open](bugs/membership/joiner-fails-before-the-first-view.md). |
 | A computer that stands goes on sending, and its list of 48 frames then takes 35 ms at its guardian's pace. | 2536 | Open. |
 | One of four computers dies while another is cut off, so two have read its last frame. | 0638 | Open. It may have delivered that frame, so a carry cannot drop it, and no majority upholds it. |
 | Late rejoins on slow buses, and a removal in heavy noise. | 0395, 0403, 1262, 1476, 3267 | Not traced. |

@@ -106,7 +106,7 @@ none of three bugs in the carry and the rejoin in 200 runs. Two cuts placed arou
 | A disk announces nothing beyond a hole | nothing; withheld writes hide it |
 | A stamp is dropped before it wraps | one run in 200, too few to rely on |
 
-Each has since been given a test of the code: see [K73](bugs/K73.md), [K74](bugs/K74.md) and [K75](bugs/K75.md).
+Each has since been given a test of the code: see [K73](bugs/recovery/K73.md), [K74](bugs/order/K74.md) and [K75](bugs/order/K75.md).
 
 ## Models
 
@@ -145,7 +145,7 @@ Where it differs from the table above, this one is in force. An *expected failur
 | Kestrel-9's proof at f = 2: `kestrel_test`, `run`'s warning | The old proof assumed that members fail seldom, which no model allows. The claim is an expected failure, now for the warning too. |
 | `TheTermsAddUp…`; restart loops against `if_calm_us` | **Gentler, restored.** The proved terms must add up too, and every calm figure must meet its deadline, as the old bounds had to. |
 | The adversary for the whole bound | **Gentler, restored.** Its scenario runs as processes again. That it breaks no promise is an expected failure, for the old seed and more: 0.4.0 passed only by a short search, and 64 climbs hold its attitude for 2.3 ms or more. |
-| `test_long_messages` | **Gentler, restored.** Two pins are assertions again, and six proofs that calm figures had replaced are back. See [the lost proofs](bugs/proofs-that-0.4.0-gave.md). |
+| `test_long_messages` | **Gentler, restored.** Two pins are assertions again, and six proofs that calm figures had replaced are back. See [the lost proofs](bugs/time/proofs-that-0.4.0-gave.md). |
 | `test_runs_within_the_bound_never_leave_it` | **Gentler, restored.** A pin can be printed afresh. The assertion passes. |
 | `test_load`, bursts | The limits of 0.3 are pins, and those of 0.4.0 had gone. **Restored** beside them, and they pass. |
 | `test_refill`, `disk-refill-48` | **Gentler, restored** in `test_refill_deadlines`. Two assertions had become pins, and the slower swaps of 0.4.0, which broke nothing, were no longer run. Nine of those thirteen inputs missed deadlines when they came back: that is the price of the pressing refill. |
@@ -156,7 +156,7 @@ Where it differs from the table above, this one is in force. An *expected failur
 | `Greetings.OfAnyShapeAreRefused` | **Gentler, restored.** Its version was stale, so the role and the names were never read. It takes the link's version, and a sound greeting must pass. |
 | `test_short_beats`, five computers | **Restored.** It passes. |
 | Blank disks beside a stale one | **Gentler, restored.** With the true size of an era it no longer showed that each restart skips 1,024. |
-| Both checkers' test of a stream's rate | Wrong: [a fast clock kept an excuse alive](bugs/fast-clock-keeps-an-excess-alive.md). |
+| Both checkers' test of a stream's rate | Wrong: [a fast clock kept an excuse alive](bugs/checking/fast-clock-keeps-an-excess-alive.md). |
 | `tests/mutants/bugs.toml` | As strict. Two quotations follow their source lines and remove the same conditions. Twelve bugs are new. |
 | The old `log_test`, pace and parcels | **Ported:** a parcel that is broken off, or whose frames are lost, repeated or damaged; hundreds of holes; a flood of inventories. The cases of rare spare time, starved questions, scarce entries and a sender's removal are in `test_refill_pace` and `questions-starve-the-refill`. Those of two separate buses have no meaning on one channel. |
 | `test_campaign`, a baseline's failure | The old check was a false breach of Order. The same assertions hold for a true one. |
@@ -175,7 +175,7 @@ The same model then read what others changed after cb807c0b.
 | `test_final_answers`, `test_era_numbers`, `flight_test` | Stricter. |
 | `data_test`, `receipts_test`, `log_bench.hpp`, `stored.py` | As strict. They follow a name. |
 | `kestrel check` counts a stream's rate afresh in a surge too | Stricter, and right: only a stream that exceeds its rate loses its deadlines. The outside checker now does the same. |
-| `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/K20.md). |
+| `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/checking/K20.md). |
 | `quick_swaps/nine-computers` | Its swaps were moved 1.5% apart, to stay inside Durability's limit. A tester ruled that justified but gentler, since it passed by its seed. It now has its first times again, and eight more seeds. |
 
 Testers of the later fixes, which are models that wrote none of them, ruled on these.
@@ -317,7 +317,7 @@ A model that wrote none of these changes ruled on each from its diff and the pro
 | `test_an_old_word_that_a_program_lives…` | As strict. The old sequence and assertions remain as one of two cases. |
 | `Garbled.IsRecordedOnlyIfMostComputersMisread` | Stricter. The old form required an excuse for a frame that failed a check, which the promises do not give. |
 | The chains of a changed vehicle in `tests/outside` | As strict. The old input was not a valid vehicle. |
-| `test_a_standby_takes_over_without_starting_again` | **Gentler, and [since restored](bugs/pool-replay-takes-the-deed-before-the-standby.md).** Later copies could no longer catch up, so it would have missed one that needlessly displaces a healthy owner. |
+| `test_a_standby_takes_over_without_starting_again` | **Gentler, and [since restored](bugs/pool/pool-replay-takes-the-deed-before-the-standby.md).** Later copies could no longer catch up, so it would have missed one that needlessly displaces a healthy owner. |
 | `test_a_large_folder_stays_on_its_machine…` | Stricter about the missing worker. It no longer restarts the server while the folder waits. |
 | The other four changed pool tests | As strict. Their faults, counts and compared results stand, and only waits and the order of events changed. |
 | `shelf_test.cpp`, `test_a_late_rig_is_turned_away…` | As strict. The two tests that went were of a file that is gone. |
@@ -665,7 +665,7 @@ From f356a0b0 to 0ca75c54, which had been read twice, it read most of the system
 | `test_unrelated_clocks…`, `Crosswise.ManyChoices…` | Stricter. The old inputs remain, and the second has a case that must still fail. The checker tries more readings, as the promises ask. |
 | `test_its_submits_keep_their_deadline`, `test_a_surge_costs_a_very_jittery…` | Stricter. The inputs are the same, and must now pass. |
 | `NO_BUS` in `test_after_the_end.py` | Stricter. The wrong state must now be found, where it could go uncompared. `NO_SOCKET` keeps the old assertion. |
-| [The removal bound](bugs/removal-bound-counts-the-removed-nodes-veto.md) | Sound for the removed node. Run: no search came within 2 ms of it. |
+| [The removal bound](bugs/time/removal-bound-counts-the-removed-nodes-veto.md) | Sound for the removed node. Run: no search came within 2 ms of it. |
 
 ### The gateways
 
@@ -673,7 +673,7 @@ The promises say nothing of gateways, so these are held against [their page](../
 
 | change | ruling |
 | --- | --- |
-| Two waits that grew by a class's deadline | **Gentler, and [narrowed](bugs/checker-lets-every-gateway-wait-for-a-deadline.md).** Every vehicle got a time that only some need. Run: 600 seeds of the gateways' sweep give the same four failures before and after. |
+| Two waits that grew by a class's deadline | **Gentler, and [narrowed](bugs/devices/checker-lets-every-gateway-wait-for-a-deadline.md).** Every vehicle got a time that only some need. Run: 600 seeds of the gateways' sweep give the same four failures before and after. |
 | A gateway may submit a frame that is not its newest; a standby may claim | Stricter on the whole. Every frame of a device that keeps its pace is now owed, in order, and a claim that is too early or too late fails. |
 | Readings may wait after a claim, or while a command cannot be written | **Gentler,** and more than the product needs: two and four removal times, for a half and two. The second wait is also granted on a segment that is only busy. Neither excuses a lost reading. |
 | A killed gateway's controller may send one command | Right for a kill from outside. A scripted crash gets it needlessly, but a command that arrives twice still fails. |
@@ -697,7 +697,7 @@ The promises say nothing of gateways, so these are held against [their page](../
 | `paced.py` | As strict. A swap moves only if it would have done nothing, which used to fail the test. |
 | `test_a_computer_that_always_dies_as_it_records…` | This reading agrees with the lead developer's. |
 | `harsh.stalled-leaders-9`, the refill's six marks, `…refills_in_time-4` | Stricter. |
-| `OnlyOneOfTwoBusyGroups…` lost its mark | Stricter, but by chance, and **it had measured another bug than it named:** [the groups take turns](bugs/two-plans-take-turns-on-stock-adapters.md). That is an expected failure now. |
+| `OnlyOneOfTwoBusyGroups…` lost its mark | Stricter, but by chance, and **it had measured another bug than it named:** [the groups take turns](bugs/membership/two-plans-take-turns-on-stock-adapters.md). That is an expected failure now. |
 | `stander-dies-while-it-is-probed` | As strict for the promises. Run: none of 40 seeds restarts, so the product no longer needs that path here, as the corpus's rule asks. |
 | The log's bench | As strict, and truer to a controller. |
 | `test_computers_wait_for_each_other_to_stand…`, which is new | It judged no promise in 30 runs. It now requires Agreement and Durability. |
@@ -746,7 +746,7 @@ They have had no second reader. Apart from new tests and the two rows above that
 | --- | --- |
 | `OnlyOneOfTwoBusyGroups…` | Its run is now a function, which the new expected failure shares. The 40 runs and the limit of five removal times are the same. The looser limit of six went, since five implies it. |
 | `test_merge_refuses_a_shard_of_new_vehicles…` | Likewise. |
-| Both checkers' `refused` | **Gentler** for [a leaver that a fault has put out](bugs/leaver-that-a-cut-has-put-out-is-blamed-for-refusals.md), by the clauses on leaving and on the 20 ms after a fault. |
+| Both checkers' `refused` | **Gentler** for [a leaver that a fault has put out](bugs/checking/leaver-that-a-cut-has-put-out-is-blamed-for-refusals.md), by the clauses on leaving and on the 20 ms after a fault. |
 
 ## With a pooled program's own outputs
 

@@ -122,5 +122,5 @@ in 1,080 runs. So 900 further runs were also judged against shorter deadlines, w
 | A worst time within the bound was too low | A release was 2 µs early, at the very edge of its rate. One checker had nanoseconds and the other microseconds. | Both use the history's microseconds. Our first guess, that the outside checker allowed too much drift, made three other runs differ and was taken back. |
 | 16 late messages that only `kestrel check` saw | The same edge, missed by a floating-point error in the outside checker. | It rounds to nanoseconds. |
 | A deadline missed by 57 ms that only `kestrel check` saw | When no submit of an equal payload explained a missing flag, it took one that had died with its sender. | It prefers one from after the rejoin. |
-| Two late messages that only the outside checker saw | With equal payloads and no outcomes yet, `kestrel check` cannot tell that a delivery was new, and lets a grace run its full 20 ms. | Since mended: see [K19](bugs/K19.md). |
+| Two late messages that only the outside checker saw | With equal payloads and no outcomes yet, `kestrel check` cannot tell that a delivery was new, and lets a grace run its full 20 ms. | Since mended: see [K19](bugs/checking/K19.md). |
 | Three likewise | Submitted at the very microsecond at which a grace ends. | Likewise. |

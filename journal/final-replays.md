@@ -30,4 +30,4 @@ A delivery can still be missing from the log, so a program goes back to a checkp
 the node that delivered the message may be a sensor that is cut off while the era is founded.
 
 **Later.** The disks' union is not fixed with every computer present, since an old disk can return. So the proof is now
-[recorded on the disks](bugs/final-replays-differ-after-old-disk-returns.md).
+[recorded on the disks](bugs/durability/final-replays-differ-after-old-disk-returns.md).

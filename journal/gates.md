@@ -177,7 +177,7 @@ takes some 40 stands to carry its log on. No connected nodes kept different fram
 
 ## What still fails
 
-- **Several wrong bits in every frame** got both media named, so neither was shut. [K49](bugs/K49.md) has the cure.
+- **Several wrong bits in every frame** got both media named, so neither was shut. [K49](bugs/order/K49.md) has the cure.
 - **Faults on both media can still cost a correct node its membership.** In most of the runs that we shrank, a node's transmitter was bad on the medium that the others needed,
   or a node that was bus-off on both made the cables seem crosswise. The gates cannot see either. We did not trace the ten runs in the last row above.
 

@@ -1,7 +1,7 @@
 # What grows in a long run
 
-A stress test found three costs that grew with a run's length: [a computer's start](bugs/long-retention-stalls-every-restarted-computer.md),
-[a failing disk](bugs/failing-disk-slows-the-run-without-bound.md) and [the checker's memory](bugs/retention-makes-the-bus-grow-in-memory.md).
+A stress test found three costs that grew with a run's length: [a computer's start](bugs/storage/long-retention-stalls-every-restarted-computer.md),
+[a failing disk](bugs/hosting/failing-disk-slows-the-run-without-bound.md) and [the checker's memory](bugs/checking/retention-makes-the-bus-grow-in-memory.md).
 [A later entry](bounded-records.md) bounds the record, replaces the checker's temporary file, and tests the counters in whole vehicles.
 
 ## A start on a long log

@@ -16,4 +16,4 @@ throws where a board traps, writes the record, and holds submits while a node sl
 
 **Checked.** `scripts/compare_histories.py` found 708 of 708 runs identical in frames, histories and disks. The closed-loop computer still makes the same calls on a Cortex-M4 as in the simulator.
 
-**Cost.** That computer takes 124.5 kB of flash, against 123.0, together with [`on_no_time`](bugs/timer-fires-early-after-a-slow-start.md). The stack alone is unchanged.
+**Cost.** That computer takes 124.5 kB of flash, against 123.0, together with [`on_no_time`](bugs/time/timer-fires-early-after-a-slow-start.md). The stack alone is unchanged.

@@ -10,7 +10,7 @@ A tester (a model that wrote none of the code) ran C, C++ and Python clients on 
 | runs on SocketCAN, all sound | 8 | 2 |
 | runs with a missed deadline; a late rejoin; a late removal | 21; 12; 8 | 4; 2; 4 |
 
-Aimed faults found more. These were fixed: [a breach of Agreement](bugs/stand-past-its-own-admission.md), four ways [past the veto](sender-veto.md), a false pass and deleted files in a pooled resume, and false `late` flags with musters.
+Aimed faults found more. These were fixed: [a breach of Agreement](bugs/order/stand-past-its-own-admission.md), four ways [past the veto](sender-veto.md), a false pass and deleted files in a pooled resume, and false `late` flags with musters.
 
 These are open.
 

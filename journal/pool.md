@@ -102,7 +102,7 @@ Crowding six tests on a core did not repeat it, and nor did slow syncs. Stopping
 
 | what the logs showed | runs | what we did |
 | --- | --- | --- |
-| The job was missing from the engine's list, and [all workers dropped it](bugs/pool-ends-flights-when-a-posting-is-missing.md). | 1 | A worker waits for word that it was removed. |
+| The job was missing from the engine's list, and [all workers dropped it](bugs/pool/pool-ends-flights-when-a-posting-is-missing.md). | 1 | A worker waits for word that it was removed. |
 | A later copy caught up, and took the deed from a new owner that was alive but had not renewed it for 5 s. | 2 | The wait is 15 s while the owner's beacons are heard, or if its flight has ended. A dead owner still costs 5 s. |
 | A third copy caught up during the election, and won the deed before the standby. | 1 | Nothing: either copy serves as well. |
 
@@ -115,8 +115,8 @@ again, `status` and `cancel` tried only once, and a worker ran a task twice if i
 
 ## What the outside check left open
 
-- **A failure just before a death** [now stands](bugs/pool-drops-a-failure-before-a-death.md). The price is that a program which turns a shutdown's SIGTERM into an error of its own, while the worker
-  outlives it, fails its vehicle. That would happen on one machine too, and we prefer it to a false pass. An orderly exit [is now told apart](bugs/pool-fails-a-vehicle-whose-program-handles-sigterm.md).
+- **A failure just before a death** [now stands](bugs/pool/pool-drops-a-failure-before-a-death.md). The price is that a program which turns a shutdown's SIGTERM into an error of its own, while the worker
+  outlives it, fails its vehicle. That would happen on one machine too, and we prefer it to a false pass. An orderly exit [is now told apart](bugs/pool/pool-fails-a-vehicle-whose-program-handles-sigterm.md).
 - **Kills from outside** were told from a vehicle's own by falling within 5 s of each other. A vehicle is deterministic, so its own fall at the very same instant, and only those are kept now.
 - **`pool stop`** is an entry in the journal, like an injection, so it outlives a machine. `pool cancel` could not do that, since it may run on a machine that lacks the journal.
 - **Spare folders** are deleted on the submitter's word. Deleting those of every job that is not posted would be simpler, but would lose results whenever the engine forgot a job.
@@ -225,7 +225,7 @@ It took 36 core-hours. All eight ran the 20,000 seeds alone at once. That took 7
 
 | | the pool's time | times as fast | cores with a task |
 | --- | --- | --- | --- |
-| no shrinking, while [requests to an empty queue held cores](bugs/pool-cores-wait-for-an-empty-queue.md) | 113.3 s | 7.8, or 7.2 against eight shards that were timed just before | 96.5% |
+| no shrinking, while [requests to an empty queue held cores](bugs/pool/pool-cores-wait-for-an-empty-queue.md) | 113.3 s | 7.8, or 7.2 against eight shards that were timed just before | 96.5% |
 | shrinking, likewise | 176.7 s | 6.3 | 71.9% |
 | no shrinking | 115.4 and 117.6 s | 7.7 and 7.6 | 98.3 and 97.1% |
 | shrinking | 186.4 and 223.8 s | 6.0 and 5.0 | 74.4 and 64.2% |

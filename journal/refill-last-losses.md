@@ -47,7 +47,7 @@ The figure is the mean share of accepted messages that is lost, in percent. Chan
 | What was kept | | about 11.3 | |
 
 Not holding a restart back for a second time lost more beside cuts, and was dropped. A holder now also finds entries scarce when its lists are older than the first loss.
-Two faults were outright: complaints and heads could answer each other in a loop, and [reports crawled through a hole](bugs/reports-crawl-through-the-hole-between-eras.md).
+Two faults were outright: complaints and heads could answer each other in a loop, and [reports crawled through a hole](bugs/durability/reports-crawl-through-the-hole-between-eras.md).
 
 ## What is left
 

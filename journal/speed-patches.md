@@ -46,7 +46,7 @@ These were left out at first. Those that [the second round](#a-second-round) did
 
 A *quiet* sync is one whose result the computer does not announce. It writes, and leaves `fdatasync` to the next announced sync, or to any question about what is synced.
 So nothing is accepted before a real sync of it has returned. If that fails, the record dates the fault from the first sync that it covered.
-This reverses the fix of [K45](bugs/k45-first-real-sync-failure-accepts-late.md), whose system test still passes.
+This reverses the fix of [K45](bugs/recovery/k45-first-real-sync-failure-accepts-late.md), whose system test still passes.
 
 The study's form held the record open for that date by lowering the watermark. That moved the record's chunk boundaries in 57 of 63 runs. Now the same
 watermarks are passed on later, and all of them before a restart or a pause. A real failure just after one of those is dated from no earlier than the last watermark,

@@ -34,7 +34,7 @@ Seeds 1 to 15,000 had 142 failed runs, and about 48 of them broke a promise that
 | A sender whose frames all failed made burst after burst, so no era was founded. After an outage, adapters came back one by one with different logs. | Knocks and growing pauses: `bus/comeback.hpp`. | 3 more |
 | Two computers against two probed for four stalls. | Probes go to a place where another fork is known, and equal prints end them. | 2 more |
 | All vouched as a babble ended. | They are shy after it, in turn. | 2 more |
-| On a slow bus the rinses outlasted a stall. [One vehicle never started](bugs/first-view-never-comes.md). | The log is nudged on meanwhile. | 1 more |
+| On a slow bus the rinses outlasted a stall. [One vehicle never started](bugs/order/first-view-never-comes.md). | The log is nudged on meanwhile. | 1 more |
 | A computer without a log founded an era just before a carry. | It waits while questions are asked. | 1 more |
 | All rejoined nodes asked one computer for their outcomes. | Each begins with another. | 1 more |
 | Senders summed up another log, and the carrier ran out of questions. | The second question is for all. | as many, but 1 shrunk run restarts |

@@ -29,4 +29,4 @@ The hard part is to know that a voucher is a member. Each row includes those abo
 That last one came from the life-sign of a computer with another log, so a computer now counts only by its vouch. The carrier counts as soon as it serves a snapshot, which its goodbye would have outranked.
 Without that, an heir's disk announced one sync later after an ordinary carry. With all of this, none of the first 3,000 logs has such a view, and they have 1,070 restarts.
 
-A member that vouches for a view, and fails before the round ends, [still leaves it in the log](bugs/log-holds-views-that-nobody-delivered.md).
+A member that vouches for a view, and fails before the round ends, [still leaves it in the log](bugs/durability/log-holds-views-that-nobody-delivered.md).

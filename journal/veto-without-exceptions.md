@@ -31,7 +31,7 @@ in docs/proving.md fall by one, since the 60 bit times that three computers wait
 
 ## Is anything left to try against a second fault? (K11)
 
-The last of the sweep's misreadings is [fixed](bugs/misreading-is-carried-on-past-its-veto.md). For a sender that stops, silence must stop meaning consent, so each message needs a word from its sender after its frame.
+The last of the sweep's misreadings is [fixed](bugs/order/misreading-is-carried-on-past-its-veto.md). For a sender that stops, silence must stop meaning consent, so each message needs a word from its sender after its frame.
 
 | form of that word | why not |
 | --- | --- |

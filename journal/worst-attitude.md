@@ -1,7 +1,7 @@
 # The slowest attitude message within the bound
 
 The aim was 1.6 ms under `crashes`, 2 ms with one bus out, and 4 ms under the whole bound. Each row is `kestrel adversary vehicles/kestrel-9.toml --climbs 64 --steps 1500`,
-just after the musters and [the guardian's new rule](bugs/babbler-repeats-an-overdue-frame.md) were added.
+just after the musters and [the guardian's new rule](bugs/time/babbler-repeats-an-overdue-frame.md) were added.
 
 | faults | climbs over 2 ms | over 4 ms | the slowest, ms |
 | --- | --- | --- | --- |

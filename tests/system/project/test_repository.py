@@ -25,7 +25,7 @@ def anchors(page):
 
 def test_pages_link_to_files_and_headings_that_exist(root):
     pages = [*root.glob("*.md"), *root.glob("docs/*.md"), *root.glob("journal/*.md")]
-    pages += [*root.glob("experiments/**/README.md"), root / "journal/rounds-core/README.md"]
+    pages += [*root.glob("experiments/**/README.md"), *root.glob("journal/**/README.md")]
     broken = [
         f"{page.relative_to(root)}: {target}#{anchor}"
         for page in pages
@@ -53,6 +53,11 @@ def test_each_journal_entry_has_one_line_in_its_index(root):
 
 def test_the_index_of_bugs_keeps_up_with_them(root):
     """It may be a few rows behind, or every two fixes that are made at once would conflict in it."""
-    fresh = runpy.run_path(str(root / "scripts/index_bugs.py"))["index"]()
-    stale = set(fresh.splitlines()) ^ set((root / "journal/bugs/README.md").read_text().splitlines())
-    assert len(stale) <= 30, "Run scripts/index_bugs.py, and commit journal/bugs/README.md."
+    stale = set()
+    for page, fresh in runpy.run_path(str(root / "scripts/index_bugs.py"))["pages"]():
+        stale |= set(fresh.splitlines()) ^ set(page.read_text().splitlines())
+    assert len(stale) <= 30, "Run scripts/index_bugs.py, and commit the pages that it changes."
+
+
+def test_each_bug_is_filed_under_a_subject(root):
+    assert [page.name for page in root.glob("journal/bugs/*.md")] == ["README.md"]

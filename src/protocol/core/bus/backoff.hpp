@@ -60,7 +60,7 @@ class Backoff : Planned {
   }
 
  private:
-  // See journal/bugs/stock-start-of-a-large-vehicle.md.
+  // See journal/bugs/flatsat/stock-start-of-a-large-vehicle.md.
   static constexpr int kFramesInATurn = 3;
   static constexpr int kWaitsInAPause = 6;
   static constexpr int kPausesInSpareTime = 5;

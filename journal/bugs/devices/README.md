@@ -1,0 +1,61 @@
+# Gateways, plain devices and plants
+
+| recurring cause | the invariant that it breaks | for example |
+| --- | --- | --- |
+| Two frames with the same bytes were taken for one. | A command is known by its position in the log, and a reading by its count. | [standby-doubles-commands-that-it-missed-long-before](standby-doubles-commands-that-it-missed-long-before.md), [takeover-drops-a-reading-with-the-same-bytes](takeover-drops-a-reading-with-the-same-bytes.md) |
+| A gateway guessed the other's state from silence. | The log says who works and what was written. Silence says nothing. | [busy-gateway-is-claimed-and-readings-cross-twice](busy-gateway-is-claimed-and-readings-cross-twice.md), [babbling-gateway-makes-its-standby-drop-commands](babbling-gateway-makes-its-standby-drop-commands.md) |
+| After a stall, two queues were read in the wrong order. | An old view gives no right to write. | [stalled-and-cut-off-gateway-writes-a-stale-command-last](stalled-and-cut-off-gateway-writes-a-stale-command-last.md) |
+| The checker copied the gateway's rules, and so its mistakes. | The checker compares the two ends, and knows nothing of how a pair works. | [takeover-loses-a-reading-heard-long-before-the-crash](takeover-loses-a-reading-heard-long-before-the-crash.md) |
+| A library's failure went unnoticed. | An FMU flies as it was packed, or not at all. | [damaged-fmu-flies-with-wrong-physics](damaged-fmu-flies-with-wrong-physics.md) |
+
+## Entries
+
+| entry | status | test |
+| --- | --- | --- |
+| [babbling-gateway-makes-its-standby-drop-commands](babbling-gateway-makes-its-standby-drop-commands.md) | closed | [`test_the_commands_of_a_babble_are_inherited`](../../../tests/system/devices/test_takeover_losses.py) |
+| [busy-gateway-is-claimed-and-readings-cross-twice](busy-gateway-is-claimed-and-readings-cross-twice.md) | closed | [`test_a_reading_that_waits_behind_the_gateways_own_messages_is_not_claimed`](../../../tests/system/devices/test_claims.py) |
+| [checker-blames-a-standby-that-waits-for-a-busy-bus](checker-blames-a-standby-that-waits-for-a-busy-bus.md) | closed | [`test_the_checker_demands_no_claim_while_a_third_node_fills_the_bus`](../../../tests/system/devices/test_takeover_losses.py) |
+| [checker-demands-a-claim-while-a-reading-is-under-way](checker-demands-a-claim-while-a-reading-is-under-way.md) | closed | [`test_the_checker_demands_no_claim_while_a_reading_waits_behind_a_burst`](../../../tests/system/devices/test_takeover_losses.py) |
+| [checker-lets-every-gateway-wait-for-a-deadline](checker-lets-every-gateway-wait-for-a-deadline.md) | closed |  |
+| [cut-off-gateway-overwrites-new-commands-with-a-stale-one](cut-off-gateway-overwrites-new-commands-with-a-stale-one.md) | closed | [`test_a_gateway_that_is_cut_off_does_not_answer_a_new_command_with_its_old_one`](../../../tests/system/devices/test_hand_over.py) |
+| [cut-off-gateway-with-a-pulse-clock-keeps-writing-a-stale-command](cut-off-gateway-with-a-pulse-clock-keeps-writing-a-stale-command.md) | closed | [`test_a_cut_off_computer_with_a_pulse_does_not_restore_its_set_point`](../../../tests/system/devices/test_hand_over.py) |
+| [damaged-fmu-flies-with-wrong-physics](damaged-fmu-flies-with-wrong-physics.md) | closed | [`test_a_damaged_member_is_refused`](../../../tests/system/devices/test_fmus.py) |
+| [deaf-standby-passes-on-an-older-reading-last](deaf-standby-passes-on-an-older-reading-last.md) | closed | [`test_a_deaf_standby_passes_on_no_old_reading`](../../../tests/system/devices/test_hand_over.py) |
+| [first-gateways-return-loses-the-last-reading-of-a-burst](first-gateways-return-loses-the-last-reading-of-a-burst.md) | closed | [`test_the_last_frame_of_a_burst_crosses_at_a_return`](../../../tests/system/devices/test_backlogs.py) |
+| [fmu-parameter-ignores-a-force-or-write-of-zero](fmu-parameter-ignores-a-force-or-write-of-zero.md) | closed | [`test_a_parameter_has_its_own_value_before_and_after_a_force`](../../../tests/system/devices/test_fmus.py) |
+| [fmu-with-a-link-flies-with-wrong-physics](fmu-with-a-link-flies-with-wrong-physics.md) | closed | [`test_a_link_stays_a_link`](../../../tests/system/devices/test_fmus.py) |
+| [gateway-cannot-leave-after-a-rejected-submit](gateway-cannot-leave-after-a-rejected-submit.md) | closed | [`test_a_gateway_leaves_after_its_programs_submit_was_rejected`](../../../tests/system/devices/test_hand_over.py) |
+| [gateway-drops-readings-without-a-fault](gateway-drops-readings-without-a-fault.md) | closed | [`test_a_gateway_keeps_up_with_a_device_that_sends_in_every_gap`](../../../tests/system/devices/test_hand_over.py) |
+| [gateway-drops-the-last-readings-of-a-run](gateway-drops-the-last-readings-of-a-run.md) | closed | [`test_a_reading_that_waits_as_the_run_ends_is_delivered`](../../../tests/system/devices/test_hand_over.py) |
+| [gateway-of-three-segments-never-leaves-and-drops-readings](gateway-of-three-segments-never-leaves-and-drops-readings.md) | closed | [`test_a_gateway_of_many_segments_leaves_as_quickly`](../../../tests/system/devices/test_hand_over.py) |
+| [gateway-of-two-segments-dies-at-its-first-view](gateway-of-two-segments-dies-at-its-first-view.md) | closed | [`test_one_pair_serves_two_segments_through_a_takeover`](../../../tests/system/devices/test_hand_over.py) |
+| [gateway-pair-breaks-under-the-other-protocols](gateway-pair-breaks-under-the-other-protocols.md) | closed | [`test_a_gateway_that_returns_becomes_the_standby_under_totcan`](../../../tests/system/devices/test_claims.py) |
+| [gateway-with-a-stream-of-its-own-never-leaves](gateway-with-a-stream-of-its-own-never-leaves.md) | closed | [`test_a_gateway_with_a_stream_of_its_own_leaves`](../../../tests/system/devices/test_hand_over.py) |
+| [gateways-lose-data-at-a-hand-over](gateways-lose-data-at-a-hand-over.md) | partly open | [`test_each_command_is_written_once_and_in_order_at_a_takeover`](../../../tests/system/devices/test_hand_over.py) |
+| [gateways-program-gets-outcomes-under-the-hidden-name](gateways-program-gets-outcomes-under-the-hidden-name.md) | closed | [`test_a_gateways_program_gets_no_outcome_of_a_reading`](../../../tests/system/devices/test_hand_over.py) |
+| [heir-writes-a-command-that-it-has-just-heard](heir-writes-a-command-that-it-has-just-heard.md) | closed | [`test_an_heir_does_not_repeat_what_a_stalled_controller_writes_after_all`](../../../tests/system/devices/test_hand_over.py) |
+| [history-of-a-0.6.0-run-is-judged-by-the-new-gateway-rules](history-of-a-0.6.0-run-is-judged-by-the-new-gateway-rules.md) | closed | [`test_the_printed_history_of_a_return_under_0_6_0_passes`](../../../tests/system/devices/test_takeover_losses.py) |
+| [killing-a-gateway-is-blamed-for-a-command-not-due](killing-a-gateway-is-blamed-for-a-command-not-due.md) | closed | [`test_a_killed_gateways_controller_may_send_one_command_that_was_due`](../../../tests/system/devices/test_hand_over.py) |
+| [leaving-gateway-stays-active-and-drops-all-readings](leaving-gateway-stays-active-and-drops-all-readings.md) | closed | [`test_a_leaver_passes_readings_on_for_as_long_as_it_must_stay`](../../../tests/system/devices/test_hand_over.py) |
+| [leaving-standby-forgets-its-set-point](leaving-standby-forgets-its-set-point.md) | closed | [`test_a_standby_that_must_stay_keeps_its_set_point`](../../../tests/system/devices/test_hand_over.py) |
+| [mute-gateway-is-never-relieved-if-commands-are-rare](mute-gateway-is-never-relieved-if-commands-are-rare.md) | closed | [`test_a_mute_gateway_is_relieved_though_commands_and_readings_are_rare`](../../../tests/system/devices/test_claims.py) |
+| [new-plant-input-refuses-a-resume](new-plant-input-refuses-a-resume.md) | closed | [`test_a_run_with_devices_resumes_after_its_plant_gains_an_input`](../../../tests/system/devices/test_resumed_wirings.py) |
+| [one-cut-stand-in-silences-its-whole-segment](one-cut-stand-in-silences-its-whole-segment.md) | closed | [`test_a_stand_in_that_is_cut_off_does_not_silence_its_neighbours`](../../../tests/system/devices/test_stand_ins.py) |
+| [orderly-leave-of-a-gateway-loses-commands](orderly-leave-of-a-gateway-loses-commands.md) | closed | [`test_a_leaver_that_is_claimed_from_costs_no_command`](../../../tests/system/devices/test_takeover_losses.py) |
+| [python-fmu-has-no-stdout](python-fmu-has-no-stdout.md) | closed | [`test_what_an_fmu_prints_or_logs_is_kept`](../../../tests/system/devices/test_fmus.py) |
+| [rejoined-standby-drops-a-reading-like-its-last-before-the-absence](rejoined-standby-drops-a-reading-like-its-last-before-the-absence.md) | closed | [`test_a_standby_forgets_what_it_delivered_before_an_absence`](../../../tests/system/devices/test_hand_over.py) |
+| [slow-takeover-keeps-only-32-readings](slow-takeover-keeps-only-32-readings.md) | closed |  |
+| [sound-fmi3-units-and-parameters-are-refused](sound-fmi3-units-and-parameters-are-refused.md) | closed | [`test_a_patch_version_runs_and_a_whole_parameter_keeps_its_bits`](../../../tests/system/devices/test_fmus.py) |
+| [stalled-and-cut-off-gateway-writes-a-stale-command-last](stalled-and-cut-off-gateway-writes-a-stale-command-last.md) | closed | [`test_a_gateway_that_was_cut_off_in_a_stall_writes_no_old_command`](../../../tests/system/devices/test_hand_over.py) |
+| [standby-delivers-an-old-reading-twice-at-takeover](standby-delivers-an-old-reading-twice-at-takeover.md) | closed | [`test_a_standby_that_stalls_at_the_takeover_repeats_nothing`](../../../tests/system/devices/test_hand_over.py) |
+| [standby-doubles-commands-that-it-missed-long-before](standby-doubles-commands-that-it-missed-long-before.md) | closed | [`test_steps_that_the_standby_missed_long_before_are_not_taken_twice`](../../../tests/system/devices/test_hand_over.py) |
+| [standby-forgets-equal-commands-after-a-stall](standby-forgets-equal-commands-after-a-stall.md) | closed | [`test_steps_are_counted_when_a_stalled_gateway_writes_only_the_first`](../../../tests/system/devices/test_backlogs.py) |
+| [standby-never-takes-over-under-native](standby-never-takes-over-under-native.md) | closed | [`test_a_standby_takes_over_under_native`](../../../tests/system/devices/test_takeover_losses.py) |
+| [standby-that-once-rejoined-never-inherits-commands](standby-that-once-rejoined-never-inherits-commands.md) | closed | [`test_a_standby_inherits_again_some_time_after_its_doubts`](../../../tests/system/devices/test_hand_over.py) |
+| [step-command-acts-twice-long-after-the-standby-missed-one](step-command-acts-twice-long-after-the-standby-missed-one.md) | closed | [`test_a_step_that_the_standby_missed_does_not_stand_for_the_next`](../../../tests/system/devices/test_takeover_losses.py) |
+| [stock-gateway-backs-off-and-is-claimed-from](stock-gateway-backs-off-and-is-claimed-from.md) | closed | [`test_a_gateway_on_a_stock_adapter_is_not_claimed_from_after_a_jam`](../../../tests/system/devices/test_takeover_losses.py) |
+| [strict-fmus-are-muted-or-refused](strict-fmus-are-muted-or-refused.md) | closed | [`test_what_an_fmu_prints_or_logs_is_kept`](../../../tests/system/devices/test_fmus.py) |
+| [takeover-drops-a-reading-with-the-same-bytes](takeover-drops-a-reading-with-the-same-bytes.md) | closed | [`test_frames_with_the_same_bytes_are_counted_at_a_takeover`](../../../tests/system/devices/test_takeover_losses.py) |
+| [takeover-loses-a-reading-heard-long-before-the-crash](takeover-loses-a-reading-heard-long-before-the-crash.md) | closed | [`test_the_standby_passes_on_a_reading_that_was_waiting`](../../../tests/system/devices/test_hand_over.py) |
+| [takeover-loses-all-commands-beside-a-shared-identifier](takeover-loses-all-commands-beside-a-shared-identifier.md) | closed | [`test_a_set_point_that_shares_an_identifier_costs_no_command`](../../../tests/system/devices/test_backlogs.py) |
+| [vary-never-reaches-an-fmus-initialization](vary-never-reaches-an-fmus-initialization.md) | closed | [`test_a_force_reaches_a_parameter_and_from_time_0_its_initialization`](../../../tests/system/devices/test_fmus.py) |
