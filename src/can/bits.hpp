@@ -48,6 +48,7 @@ struct BitRun {
     level = bit;
   }
   [[nodiscard]] constexpr bool stuff_bit_due() const { return length == 5; }
+  bool operator==(const BitRun&) const = default;
 };
 
 // Takes wire bits, newest lowest, and marks each that is the last of five equal ones.

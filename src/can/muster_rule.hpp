@@ -34,6 +34,7 @@ struct MusterRule {
   }
   // By how much it delays the next frame.
   [[nodiscard]] constexpr int cost_bits() const { return bits() + kIntermissionBits - 1; }
+  bool operator==(const MusterRule&) const = default;
 };
 
 }  // namespace kestrel::can

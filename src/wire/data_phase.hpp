@@ -34,6 +34,7 @@ class DataPhase {
   // It has been acknowledged sooner than any classic frame can be.
   [[nodiscard]] bool ends_early() const { return after_ack() && age_ < kClassicAckBits; }
   [[nodiscard]] bool settled() const { return run_.is(false, kRestBits); }
+  bool operator==(const DataPhase&) const = default;
 
  private:
   static constexpr int kClassicAckBits = can::kBaseHeaderBits + can::kCrcBits + 2;
@@ -54,6 +55,7 @@ class StrayEdges {
   BusSet clock(BusSet dominant) {
     return (dominant & std::exchange(recessive_, 0)) | (~dominant & std::exchange(dominant_, 0));
   }
+  bool operator==(const StrayEdges&) const = default;
 
  private:
   BusSet dominant_ = 0;

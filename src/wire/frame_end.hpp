@@ -35,6 +35,7 @@ class FrameEnd {
   // Whatever came after that, such as a flag.
   [[nodiscard]] bool fitted() const { return fitted_ || fd_.checks_match(); }
   [[nodiscard]] bool whole() const { return tail_ == kWhole || fd_.checks_match(); }
+  bool operator==(const FrameEnd&) const = default;
 
  private:
   static constexpr int kStuffedRun = 5;

@@ -30,6 +30,7 @@ class Run {
   [[nodiscard]] bool is(bool dominant, int length) const {
     return dominant_ == dominant && length_ == length;
   }
+  bool operator==(const Run&) const = default;
 
  private:
   static constexpr std::uint8_t kBroken = 2;

@@ -41,7 +41,7 @@ NodeSet Segment::show_tick(int tick) {
   const Levels levels = drive_media(now, tick);
   NodeSet shown = 0;
   for_each_node(members_, [&](NodeId node) {
-    if (media_->gates[node].tick(contains(levels.sending, node), levels.dominant(node), now))
+    if (media_->gates.own(node).tick(contains(levels.sending, node), levels.dominant(node), now))
       shown |= only(node);
   });
   return shown;
