@@ -27,11 +27,8 @@ py::object value_to_python(const Signal& signal, SignalValue raw) {
 }
 
 SignalValue raw_of_label(const Signal& signal, const std::string& label) {
-  const auto found = std::ranges::find_if(
-      signal.labels, [&](const auto& each) { return each.second == label && signal.holds_raw(each.first); });
-  if (found == signal.labels.end())
-    throw std::invalid_argument("signal " + signal.name + " has no label \"" + label + '"');
-  return found->first;
+  if (const auto raw = signal.raw_of_label(label)) return *raw;
+  throw std::invalid_argument("signal " + signal.name + " has no label \"" + label + '"');
 }
 
 SignalValue raw_of_wide(const Signal& signal, py::handle value) {

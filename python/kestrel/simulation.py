@@ -10,7 +10,8 @@ import sys
 import sysconfig
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
@@ -19,7 +20,7 @@ from typing import Any
 from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
-Value = str | int | float | bool | Sequence[str] | dict[str, str]
+Value = str | bytes | int | float | bool | Sequence[str] | Mapping[str, str | float]
 
 INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
 WIND_UP = signal.SIGUSR1  # asks for that, however often it is sent
@@ -38,8 +39,12 @@ class ProgramFailed(AssertionError):
 
 
 def _as_toml(value: Value) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{key} = {_as_toml(inner)}" for key, inner in value.items()) + "}"
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(f"{_as_toml(key)} = {_as_toml(inner)}" for key, inner in value.items()) + "}"
+    if isinstance(value, bytes):
+        return f'"{value.hex()}"'
+    if isinstance(value, int) and value >= 2**63:  # past TOML's integers
+        return f'"{value}"'
     return json.dumps(value, ensure_ascii=False)
 
 
@@ -130,7 +135,11 @@ class Simulation:
     """A running vehicle. Leaving its `with` block stops it.
 
     Faults come from a scenario file or from `faults`, and are then exactly repeatable. Those given to
-    inject() strike at once, so they are best used with `realtime`.
+    inject() strike at once, so they are best used with `realtime`, or with `held`.
+
+    A `held` run stands at time 0, and goes on only in step(), wait_for() and wait(). So a test that uses
+    those, send() and inject() has the same history every time. On any other run, the first step(), wait_for()
+    or send() holds it wherever it has got to.
     """
 
     def __init__(
@@ -144,11 +153,15 @@ class Simulation:
         seed: int | None = None,
         protocol: str | None = None,
         realtime: bool = False,
+        held: bool = False,
     ) -> None:
         if faults and scenario:
             raise ValueError("give a scenario file or a list of faults, not both")
         self.folder = Path(out)
         self._waited = False
+        self._held = held
+        self._time_us: int | None = None  # once it is known to be held
+        self._unseen: deque[Line] = deque()  # delivered between the last wait's message and the stop
         self._scratch = tempfile.TemporaryDirectory(prefix="kestrel-")
         self._output = Path(self._scratch.name, "output")
         if faults:
@@ -159,6 +172,7 @@ class Simulation:
         command = [_program(), "run", vehicle, *([scenario] if scenario else [])]
         command += [f"--{name}={value}" for name, value in options.items() if value is not None]
         command += ["--realtime"] if realtime else []
+        command += ["--stop-at=0"] if held else []
         with self._output.open("w") as output:
             self._process = _Process(command, output.fileno(), subprocess.STDOUT)
 
@@ -205,13 +219,79 @@ class Simulation:
 
     def inject(self, fault: Fault) -> None:
         """Says so on standard error if the fault had no effect."""
-        self.status()
+        if self._time_us is None:
+            self.status()
         answer = "".join(_lines("inject", self.folder, *fault.pairs()))
         if " had no effect: " in answer:
             print(f"kestrel: {answer}", end="", file=sys.stderr)
 
+    def send(self, stream: str, data: bytes | Mapping[str, str | float] = b"") -> None:
+        """Makes the stream's sender submit a message now, given as its bytes or by its signals."""
+        self._hold()
+        self._unseen.clear()
+        self.inject(
+            Fault("send", stream=stream, **{"signals" if isinstance(data, Mapping) else "data": data})
+        )
+
+    def step(self, seconds: float) -> float:
+        """Lets that much vehicle time pass, and returns the vehicle time in seconds."""
+        self._hold()
+        self._step(str(seconds))
+        return self._hold() / 1e6
+
+    def wait_for(
+        self,
+        stream: str,
+        test: Callable[[Line], object] = bool,
+        within_s: float = 1,
+        *,
+        node: str | None = None,
+    ) -> Line:
+        """Steps until a message of the stream is delivered that passes `test`, and returns its history line.
+
+        It looks at those that follow the last step(), send() or wait_for(), as `node` delivers them, or else
+        the first computer to do so. The run then stands at most a millisecond later. Raises TimeoutError if
+        none comes within that much vehicle time, or before the run's end.
+        """
+        end_us = self._hold() + round(within_s * 1e6)
+        last = None
+        while True:
+            while self._unseen:
+                line = self._unseen.popleft()
+                if line["stream"] == stream:
+                    if test(line):
+                        return line
+                    last = line
+            if not self._held or self._hold() >= end_us:
+                when = f"by {end_us / 1e6} s" if self._held else "before the run ended"
+                raise TimeoutError(f"no such message of {stream} came {when}; the last was {last}")
+            self._step(f"--to={end_us / 1e6}", f"--until={stream}", *([f"--node={node}"] if node else []))
+
+    def _hold(self) -> int:
+        """Returns the vehicle time in microseconds."""
+        if self._time_us is None:
+            self.status()
+            self._step("0")
+        assert self._time_us is not None
+        return self._time_us
+
+    def _step(self, *arguments: str) -> None:
+        *messages, stop = _lines("step", self.folder, *arguments)
+        self._unseen = deque(map(json.loads, messages))
+        self._held = stop.startswith("stopped")
+        self._time_us = round(float(stop.split()[-2]) * 1e6)
+
     def wait(self, timeout_s: float | None = None) -> Run:
-        """Raises ProgramFailed if a program did. So does leaving the `with` block without having waited."""
+        """Lets the run go on to its end.
+
+        Raises ProgramFailed if a program did. So does leaving the `with` block without having waited.
+        """
+        if self._held:
+            self._held, self._time_us = False, None
+            # If it has ended already, its status says why.
+            with contextlib.suppress(KestrelError):
+                self.status()
+                list(_lines("continue", self.folder))
         status = self._process.wait(timeout_s)
         self._waited = True
         output = self._output.read_text(errors="replace")

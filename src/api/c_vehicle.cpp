@@ -57,7 +57,7 @@ void CVehicle::add(StreamId id) {
   numbers_[id] = static_cast<int>(ids_.size());
   ids_.push_back(id);
   streams_.push_back({.name = stream.name.c_str(),
-                      .sender = vehicle_.is_from_device(id) ? -1 : stream.sender,
+                      .sender = vehicle_.is_from_device(id) || stream.ground ? -1 : stream.sender,
                       .message_class = stream.class_index,
                       .bytes = static_cast<std::size_t>(stream.bytes),
                       .burst = stream.burst,

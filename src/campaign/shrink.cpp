@@ -37,7 +37,7 @@ void remove_faults(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
   job.scenario.faults.erase(job.scenario.faults.begin() + first, job.scenario.faults.begin() + end);
 }
 
-// A chain goes with any of its streams.
+// A chain goes with any of its streams, and so does a send.
 void remove_streams(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
   vehicle::Vehicle& vehicle = job.vehicle;
   vehicle.streams.erase(vehicle.streams.begin() + first, vehicle.streams.begin() + end);
@@ -46,6 +46,12 @@ void remove_streams(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
   });
   for (vehicle::Chain& chain : vehicle.chains) {
     for (StreamId& id : chain.streams) id = static_cast<StreamId>(id < end ? id : id - (end - first));
+  }
+  std::erase_if(job.scenario.faults, [&](const Fault& one) {
+    return one.kind == vehicle::FaultKind::send && first <= one.stream && one.stream < end;
+  });
+  for (Fault& one : job.scenario.faults) {
+    if (one.stream >= end) one.stream -= end - first;
   }
 }
 

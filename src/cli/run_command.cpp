@@ -10,18 +10,22 @@ class RunCommand final : public Command {
     std::vector<Argument> all = given_.common();
     given_.add_node_arguments(all);
     given_.add_single_vehicle_arguments(all);
+    all.push_back({"--stop-at", &stop_at_s_,
+                   "Hold it at this vehicle time, in seconds, until `kestrel step` or `continue`"});
     return all;
   }
 
   int run() override {
     os::outlive_output();
     const sim::Job job = given_.job();
-    const sim::RunOptions options = given_.options(job);
+    sim::RunOptions options = given_.options(job);
+    if (stop_at_s_) options.stop_at = time_argument(*stop_at_s_, "--stop-at");
     return run_vehicle(job, options, given_);
   }
 
  private:
   RunArguments given_;
+  std::optional<double> stop_at_s_;
 };
 
 const bool kRunListed =

@@ -10,15 +10,16 @@ namespace kestrel::cli {
 namespace {
 
 // The answer comes when the run has got there, however long that takes.
-int request_step(const std::string& address, sim::StepRequest request) {
+int request_step(const std::string& address, const sim::StepRequest& request) {
   os::outlive_output();
   const link::Hello hello{.role = link::Role::step, .token = bus_token(), .text = request.text()};
   try {
-    fmt::print("{}\n", link::greet_bus(address, hello, link::Channel::kForever).second.text);
+    const std::string answer = link::greet_bus(address, hello, link::Channel::kForever).second.text;
+    fmt::print("{}\n", answer);
+    return request.until.empty() || answer.starts_with('{') ? kExitOk : kExitBroken;
   } catch (const link::LinkError& error) {
     throw vehicle::InputError(fmt::format("{}: {}", address, error.what()));
   }
-  return kExitOk;
 }
 
 class StepCommand final : public Command {
@@ -26,19 +27,29 @@ class StepCommand final : public Command {
   std::vector<Argument> arguments() override {
     return {bus_argument(address_),
             {"SECONDS", &seconds_, "How much vehicle time to let pass (default 0.001)"},
-            {"--to", &to_s_, "Stop at this vehicle time instead"}};
+            {"--to", &to_s_, "Stop at this vehicle time instead"},
+            {"--until", &until_, "Stop as soon as a message of this stream is delivered, and print it"},
+            {"--node", &node_, "With --until: delivered by this node, in place of any computer"}};
   }
 
   int run() override {
     if (seconds_ && to_s_) throw vehicle::InputError("give SECONDS or --to, not both");
-    if (to_s_) return request_step(address_, {time_argument(*to_s_, "--to")});
-    return request_step(address_, {time_argument(seconds_.value_or(0.001), "SECONDS"), true});
+    if (!node_.empty() && until_.empty()) throw vehicle::InputError("--node needs --until");
+    sim::StepRequest request{.from_now = !to_s_, .until = until_, .node = node_};
+    if (to_s_) {
+      request.time = time_argument(*to_s_, "--to");
+    } else if (seconds_ || until_.empty()) {
+      request.time = time_argument(seconds_.value_or(0.001), "SECONDS");
+    }
+    return request_step(address_, request);
   }
 
  private:
   std::string address_;
   std::optional<double> seconds_;
   std::optional<double> to_s_;
+  std::string until_;
+  std::string node_;
 };
 
 class ContinueCommand final : public Command {

@@ -16,6 +16,9 @@ void throw_misuse(const vehicle::Vehicle& vehicle, NodeId node, Misuse what, Str
     case Misuse::wrong_size:
       throw std::invalid_argument(fmt::format("stream {} carries {} bytes, not {}", streams[stream].name,
                                               streams[stream].bytes, size));
+    case Misuse::ground_stream:
+      throw std::invalid_argument(
+          fmt::format("stream {} has ground = true, so only a send submits on it", streams[stream].name));
     case Misuse::endless_calls:
       throw std::runtime_error(
           fmt::format("{}: the application keeps submitting from on_refuse, and is refused at once. Retry "

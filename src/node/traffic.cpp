@@ -41,7 +41,8 @@ void Traffic::on_start(Host& host) {
   host_ = &host;
   const auto& streams = host.vehicle().streams;
   for (StreamId id = 0; id < streams.size(); ++id) {
-    if (streams[id].sender != host.self() || streams[id].retired || host.vehicle().is_from_device(id))
+    if (streams[id].sender != host.self() || streams[id].retired || streams[id].ground ||
+        host.vehicle().is_from_device(id))
       continue;
     sources_.push_back({id, &streams[id], ReleaseSchedule(streams[id], id, options_.seed),
                         vehicle::Random(options_.seed, kPayloadDraw + id, host.life())});

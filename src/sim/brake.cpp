@@ -3,26 +3,44 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <sstream>
 
+#include "vehicle/input_error.hpp"
 #include "vehicle/shell.hpp"
 
 namespace kestrel::sim {
 
-std::string StepRequest::text() const { return fmt::format("{}{}", from_now ? "+" : "", time.count()); }
+std::string StepRequest::text() const {
+  return fmt::format("{}{}\n{}\n{}", from_now ? "+" : "", time.count(), until, node);
+}
 
 bool Brake::holds(link::Acceptor& acceptor, Simulation& simulation) {
   const Nanos now = simulation.vehicle_time();
-  while (auto client = acceptor.next(link::Role::step, link::Role::step)) take(std::move(*client), now);
+  while (auto client = acceptor.next(link::Role::step, link::Role::step))
+    take(std::move(*client), simulation);
+  if (lookout_) look_out(now);
   if (now >= stop_at_) return true;
-  if (stop_at_ != kNever) simulation.add_visit_in(stop_at_ - now);
+  const Nanos next = std::min(stop_at_, lookout_ ? lookout_->next_look() : kNever);
+  if (next != kNever) simulation.add_visit_in(next - now);
   return false;
 }
 
-void Brake::take(link::Client client, Nanos now) {
-  const std::string_view text = client.hello.text;
+void Brake::look_out(Nanos now) {
+  sighted_ = lookout_->look(now >= stop_at_);
+  if (!sighted_.empty()) stop_at_ = now;
+  if (now >= stop_at_) std::exchange(lookout_, nullptr)->dismiss();
+}
+
+void Brake::take(link::Client client, Simulation& simulation) {
+  const Nanos now = simulation.vehicle_time();
+  std::istringstream lines(client.hello.text);
+  std::string text;
+  std::string until;
+  std::string node;
+  for (std::string* line : {&text, &until, &node}) std::getline(lines, *line);
   const bool from_now = text.starts_with('+');
   std::int64_t count = -1;
-  std::from_chars(text.begin() + (from_now ? 1 : 0), text.end(), count);
+  std::from_chars(text.data() + (from_now ? 1 : 0), text.data() + text.size(), count);
   const Nanos target = std::min(std::min(Nanos{count}, kNever) + (from_now ? now : Nanos{0}), kNever);
   if (target < now) {
     return client.answer(
@@ -30,16 +48,23 @@ void Brake::take(link::Client client, Nanos now) {
              fmt::format("the run is already at {:.6f} s; to go back, use `kestrel replay` with --stop-at",
                          Seconds(now).count())});
   }
+  try {
+    auto next = until.empty() ? nullptr : std::make_unique<Lookout>(simulation, until, node);
+    if (const auto last = std::exchange(lookout_, std::move(next))) last->dismiss();
+  } catch (const vehicle::InputError& error) {
+    return client.answer({.error = error.what()});
+  }
   if (waiting_) waiting_->answer({.error = "another step or continue has taken this one's place"});
   waiting_ = std::move(client);
   stop_at_ = target;
   announced_ = false;
-  if (target == kNever) tell(fmt::format("running on from {:.6f} s", Seconds(now).count()));
+  if (target == kNever && !lookout_) tell(fmt::format("running on from {:.6f} s", Seconds(now).count()));
 }
 
 void Brake::announce(Nanos now, const std::filesystem::path& folder) {
   if (std::exchange(announced_, true)) return;
-  const std::string text = fmt::format("stopped at {:.6f} s", Seconds(now).count());
+  const std::string text =
+      fmt::format("{}stopped at {:.6f} s", std::exchange(sighted_, {}), Seconds(now).count());
   tell(waiting_ ? text
                 : fmt::format("{}; go on with `{}` or `{}`", text,
                               vehicle::shell_command({"kestrel", "step", folder}),
@@ -47,8 +72,9 @@ void Brake::announce(Nanos now, const std::filesystem::path& folder) {
 }
 
 void Brake::on_end(Nanos now) {
-  if (stop_at_ != kNever && !announced_)
-    tell(fmt::format("the run ended first, at {:.6f} s", Seconds(now).count()));
+  if (lookout_) sighted_ = lookout_->look(true);
+  if ((stop_at_ != kNever || lookout_) && !announced_)
+    tell(fmt::format("{}the run ended first, at {:.6f} s", sighted_, Seconds(now).count()));
 }
 
 void Brake::tell(const std::string& text) {

@@ -3,13 +3,15 @@
 #pragma once
 
 #include "link/acceptor.hpp"
-#include "sim/simulation.hpp"
+#include "sim/lookout.hpp"
 
 namespace kestrel::sim {
 
 struct StepRequest {
   Nanos time = kNever;  // kNever lets the run go on
   bool from_now = false;
+  std::string until{};  // a stream, whose next delivery ends the step sooner
+  std::string node{};   // that must have made it, if any
 
   // For a greeting.
   [[nodiscard]] std::string text() const;
@@ -26,12 +28,15 @@ class Brake {
   void on_end(Nanos now);
 
  private:
-  void take(link::Client client, Nanos now);
+  void take(link::Client client, Simulation& simulation);
+  void look_out(Nanos now);
   void tell(const std::string& text);
 
   Nanos stop_at_;
   bool announced_ = false;
   std::optional<link::Client> waiting_;
+  std::unique_ptr<Lookout> lookout_;
+  std::string sighted_;  // by that
 };
 
 }  // namespace kestrel::sim

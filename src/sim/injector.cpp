@@ -130,6 +130,10 @@ bool Injector::note(const Fault& fault, const Miss& miss, bool missed_before) {
 
 Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
   if (fault.node == vehicle::kThatNode) return "its event has no node that it could strike";
+  if (fault.kind == FaultKind::send)
+    return engine_.send(fault.stream, fault.data)
+               ? Miss()
+               : name(vehicle_.streams[fault.stream].sender) + " is not running";
   if (vehicle_.hardware.is_stock()) {
     if (fault.bus == BusChoice::b && fault.kind != FaultKind::babble) return "stock adapters have no bus b";
     if (fault.bus == BusChoice::any || fault.bus == BusChoice::b) fault.bus = BusChoice::a;

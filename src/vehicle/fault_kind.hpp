@@ -41,13 +41,14 @@ enum class FaultKind : std::uint8_t {
   unrecorded,    // a flatsat's node may have run on, but its history is missing
   driven_off,    // errors have driven a stock adapter bus-off, until a repair line
   refilled,      // a flatsat's computer has found its new disk whole
+  send,          // a stream's sender submits a message; the record has only that submit
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"crash",      "restart",    "pause",        "link_down", "bus_off",      "bus_down", "split",
      "flip",       "last_bit",   "noise",        "burst",     "babble",       "surge",    "power_cycle",
      "omission",   "resume",     "disk_full",    "sync_fail", "disk_corrupt", "repair",   "leave",
      "left",       "wrong_plan", "plan_refused", "misled",    "scarce",       "garbled",  "force",
-     "switch_off", "unrecorded", "driven_off",   "refilled"});
+     "switch_off", "unrecorded", "driven_off",   "refilled",  "send"});
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultKindNames.at(static_cast<std::size_t>(kind));
 }

@@ -73,6 +73,8 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
     was.retired = stream.retired;
     was.can_id = stream.can_id;
     was.rank = stream.rank;
+    was.apid = stream.apid;
+    was.ground = stream.ground;
     keeps(was == stream, "class or timing");
   }
   for (Stream& stream : merged.streams) {

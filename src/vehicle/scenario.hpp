@@ -75,19 +75,21 @@ struct Fault {
   DiskFate disk = DiskFate::kept;      // crash, power_cycle, restart
   std::optional<FaultKind> ends;       // repair: only this kind
 
-  Stuck stuck = Stuck::recessive;  // bus_down
-  int bit = 0;                     // flip; flips that wait for the same frame all strike it
-  int rejecter_count = 0;          // last_bit: how many receivers to draw when `nodes` is empty
-  bool crash_sender = false;       // last_bit
-  double frame_error_rate = 0;     // noise
-  double last_bit_share = 0;       // noise
-  int frames = 1;                  // burst
-  bool own_frames = false;         // babble
-  bool newest = false;             // babble, with own_frames
-  bool any_recent = false;         // babble, with own_frames
-  double factor = 1;               // surge
-  std::size_t value = 0;           // force: as in a Force
-  std::optional<double> to{};      // force
+  Stuck stuck = Stuck::recessive;    // bus_down
+  int bit = 0;                       // flip; flips that wait for the same frame all strike it
+  int rejecter_count = 0;            // last_bit: how many receivers to draw when `nodes` is empty
+  bool crash_sender = false;         // last_bit
+  double frame_error_rate = 0;       // noise
+  double last_bit_share = 0;         // noise
+  int frames = 1;                    // burst
+  bool own_frames = false;           // babble
+  bool newest = false;               // babble, with own_frames
+  bool any_recent = false;           // babble, with own_frames
+  double factor = 1;                 // surge
+  std::size_t value = 0;             // force: as in a Force
+  std::optional<double> to{};        // force
+  StreamId stream = 0;               // send
+  std::vector<std::uint8_t> data{};  // send
 
   // If it strikes a segment or one of its devices. `node` and `nodes` are then stations of that segment.
   std::optional<SegmentId> segment{};

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "vehicle/plant_table.hpp"
+#include "vehicle/send_table.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/toml_table.hpp"
 
@@ -69,6 +70,8 @@ Grammar grammar_of(FaultKind kind) {
       return {{"node"}, {}};
     case FaultKind::force:
       return {{"value"}, {"to", "for_ms"}};
+    case FaultKind::send:
+      return {{"stream"}, {"data", "signals"}};
     case FaultKind::omission:
     case FaultKind::resume:
     case FaultKind::left:
@@ -107,7 +110,7 @@ Enum read_choice(const TomlTable& table, std::string_view key, std::span<const s
 std::optional<FaultKind> read_kind(const TomlTable& table, std::string_view key) {
   Keys names;
   std::vector kinds(kScenarioKinds.begin(), kScenarioKinds.end());
-  kinds.push_back(FaultKind::force);  // which no campaign draws
+  kinds.insert(kinds.end(), {FaultKind::force, FaultKind::send});  // which no campaign draws
   for (const FaultKind kind : kinds) names.push_back(name_of(kind));
   const auto index = table.choice(key, names);
   return index ? std::optional(kinds.at(*index)) : std::nullopt;
@@ -295,6 +298,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
     fault.value = forced.value;
     fault.to = forced.to;
   }
+  if (fault.kind == FaultKind::send) read_send(fault, table, vehicle);
   check_sense(fault, table, vehicle);
   check_cross_link(fault, table, vehicle);
   check_remedy(fault, table);
@@ -343,6 +347,8 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
   if (fault.kind == FaultKind::force)
     put(true, "value", toml_string(vehicle.plant.value().values[fault.value]));
   put(fault.to.has_value(), "to", fault.to.value_or(0));
+  if (fault.kind == FaultKind::send) put(true, "stream", toml_string(vehicle.streams[fault.stream].name));
+  put(true, "data", fmt::format("\"{:02x}\"", fmt::join(fault.data, "")));
   put(true, "factor", fault.factor);
   put(fault.restart_after.has_value(), "restart_after_ms", toml_time(fault.restart_after.value_or(0ns), 1ms));
   put(fault.length.has_value(), "for_ms", toml_time(fault.length.value_or(0ns), 1ms));
@@ -360,7 +366,9 @@ std::string word_value(std::string_view key, std::string_view value) {
     for (const auto name : std::views::split(value, ',')) names.emplace_back(name.begin(), name.end());
     return toml_list(names);
   }
-  if (key == "node" || key == "class" || key == "segment" || key == "value") return toml_string(value);
+  if (key == "node" || key == "class" || key == "segment" || key == "value" || key == "stream" ||
+      key == "data")
+    return toml_string(value);
   if (numeric) return fmt::to_string(number);
   return value == "true" || value == "false" ? std::string(value) : toml_string(value);
 }

@@ -245,6 +245,12 @@ SignalValue Signal::raw_of(SignalValue value) const {
   return raw;
 }
 
+std::optional<SignalValue> Signal::raw_of_label(std::string_view label) const {
+  const auto found = std::ranges::find_if(
+      labels, [&](const auto& each) { return each.second == label && holds_raw(each.first); });
+  return found == labels.end() ? std::nullopt : std::optional(found->first);
+}
+
 std::invalid_argument Signal::misfit(std::string_view value) const {
   auto [low, high] = raw_range();
   if (scale < 0) std::swap(low, high);

@@ -82,6 +82,7 @@ struct Signal {
   [[nodiscard]] SignalValue nearest_raw(SignalValue value) const;
   // Likewise, but it then throws misfit().
   [[nodiscard]] SignalValue raw_of(SignalValue value) const;
+  [[nodiscard]] std::optional<SignalValue> raw_of_label(std::string_view label) const;
   [[nodiscard]] std::invalid_argument misfit(std::string_view value) const;
   bool operator==(const Signal&) const = default;
 };

@@ -239,7 +239,8 @@ std::vector<std::string> silent_streams(const vehicle::Vehicle& vehicle, const V
   std::vector<std::string> names;
   for (std::size_t index = 0; const StreamLatency& seen : verdict.streams) {
     const vehicle::Stream& stream = vehicle.streams[index++];
-    if (!seen.submitted && !stream.retired && !stream.is_report && contains(programs, stream.sender))
+    if (!seen.submitted && !stream.retired && !stream.is_report && !stream.ground &&
+        contains(programs, stream.sender))
       names.push_back(stream.name);
   }
   return names;
