@@ -7,7 +7,7 @@
 | Something counted as a copy that was none. | A copy is synced, readable and on a disk that is heard. | [status-zero-before-refill-is-synced](status-zero-before-refill-is-synced.md), [to-refill-zero-for-unwritten-disk](to-refill-zero-for-unwritten-disk.md) |
 | An answer was final only in somebody's memory. | What is told as final is on enough disks to survive f old ones. | [final-replays-differ-after-old-disk-returns](final-replays-differ-after-old-disk-returns.md), [closed-hole-reopens-beside-a-full-disk](closed-hole-reopens-beside-a-full-disk.md) |
 | A failed read looked like the end of the data. | "Cannot be read" and "is not there" are different answers. | [failed-read-at-start-reuses-positions](failed-read-at-start-reuses-positions.md), [fetch-latest-gives-an-old-message](fetch-latest-gives-an-old-message.md) |
-| The work grew with the number of eras. | Cost follows what is lacking, and not the log's history. | [many-eras-slow-the-refill-and-loses-accepted](many-eras-slow-the-refill-and-loses-accepted.md) |
+| The work grew with the number of eras. | Cost follows what is lacking, and not the log's history. | [many-eras-slow-the-refill-and-lose-accepted](many-eras-slow-the-refill-and-lose-accepted.md) |
 
 ## Entries
 
