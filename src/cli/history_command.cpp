@@ -1,6 +1,5 @@
 #include "cli/command.hpp"
 #include "cli/cut_short.hpp"
-#include "cli/named.hpp"
 #include "cli/time_window.hpp"
 #include "flatsat/folder.hpp"
 #include "flatsat/histories.hpp"
@@ -8,6 +7,7 @@
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "record/scarce_lines.hpp"
+#include "vehicle/named.hpp"
 #include "watch/follower.hpp"
 
 namespace kestrel::cli {
@@ -82,9 +82,9 @@ class HistoryCommand final : public Command {
     if (times_.from() > Nanos{0}) query.from = times_.from();
     query.to = times_.to();
     for (const std::string& name : nodes_)
-      query.nodes |= only(static_cast<NodeId>(index_named(vehicle.nodes, name, "node")));
+      query.nodes |= only(static_cast<NodeId>(vehicle::index_named(vehicle.nodes, name, "node")));
     for (const std::string& name : streams_)
-      query.streams.insert(static_cast<StreamId>(index_named(vehicle.streams, name, "stream")));
+      query.streams.insert(static_cast<StreamId>(vehicle::index_named(vehicle.streams, name, "stream")));
     for (const std::string& name : events_) {
       const auto known = record::history_event_names();
       if (std::ranges::count(known, name) == 0)

@@ -241,6 +241,13 @@ class Fleet {
                                     "this is a fleet; each vehicle has a folder in it, such as vehicle-001"};
     while (auto client = desk_->next(link::Role::node, link::Role::launcher)) client->answer(refusal);
     while (auto client = desk_->next(link::Role::inject, link::Role::step)) client->answer(refusal);
+    while (auto client = desk_->next(link::Role::ground, link::Role::ground)) {
+      std::string folders;
+      for (const std::uint64_t item : items_) folders += folder_name(item) + '\n';
+      client->answer({.text = folders});
+      std::erase_if(links_, [](const link::Channel& one) { return one.hung_up(); });
+      links_.push_back(std::move(client->channel));
+    }
   }
 
   void notice_failures() {
@@ -305,6 +312,7 @@ class Fleet {
   std::optional<os::HeldFolder> held_;
   os::FileLock lock_;
   std::optional<link::Acceptor> desk_;
+  std::vector<link::Channel> links_;  // each `kestrel link` ends when its own closes
   std::optional<Scheduler> scheduler_;
   std::span<sim::SharedCore> shared_cores_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};

@@ -10,26 +10,16 @@
 
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
+#include "vehicle/xml_text.hpp"
 
 namespace kestrel::junit {
 namespace {
 
 using nlohmann::json;
 using enum Case::Outcome;
+using vehicle::xml_text;
 
 constexpr auto kElementNames = std::to_array({"", "failure", "error", "skipped"});
-
-// XML 1.0 cannot hold invalid UTF-8, U+FFFE, U+FFFF or controls, such as the escapes of coloured output.
-std::string xml_text(const std::string& bytes) {
-  std::string text = json::parse(json(bytes).dump(-1, ' ', false, json::error_handler_t::replace));
-  const auto is_control = [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; };
-  std::ranges::replace_if(text, is_control, '?');
-  for (const std::string_view banned : {"\uFFFE", "\uFFFF"}) {
-    for (std::size_t at = 0; (at = text.find(banned, at)) != std::string::npos;)
-      text.replace(at, banned.size(), "\uFFFD");
-  }
-  return text;
-}
 
 Case case_of_promise(const std::string& name, const json& promise, const std::string& replay) {
   const std::string verdict = promise.at("verdict");

@@ -32,6 +32,8 @@ class Acceptor {
 
   // Accepts connections and reads greetings, waiting at most this long for anything to come.
   void attend(std::chrono::milliseconds patience);
+  // For a client that stays: attend() then waits for its descriptor too, and makes the callback.
+  [[nodiscard]] os::EventLoop& loop() { return loop_; }
   // The next client who has greeted in either of two roles.
   std::optional<Client> next(Role one, Role other);
   // Gives that as an error to each `status` that has waited for some seconds. Most starts are over by then.

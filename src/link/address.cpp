@@ -56,14 +56,6 @@ auto resolve(const std::string& address) {
   return std::unique_ptr<addrinfo, void (*)(addrinfo*)>(found, ::freeaddrinfo);
 }
 
-std::string text_of(const sockaddr_storage& address) {
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  ::getnameinfo(reinterpret_cast<const sockaddr*>(&address), sizeof address, host.data(), host.size(),
-                port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
-  return fmt::format("{}:{}", host.data(), port.data());
-}
-
 template <class Value>
 void set_option(const Fd& socket, int level, int name, Value value) {
   checked(::setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
@@ -78,6 +70,21 @@ Fd new_socket(int family, int flags = 0) {
 }
 
 }  // namespace
+
+sockaddr_storage address_of(const std::string& address) {
+  const auto found = resolve(address);
+  sockaddr_storage first{};
+  std::memcpy(&first, found->ai_addr, found->ai_addrlen);
+  return first;
+}
+
+std::string text_of(const sockaddr_storage& address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  ::getnameinfo(reinterpret_cast<const sockaddr*>(&address), sizeof address, host.data(), host.size(),
+                port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  return fmt::format("{}:{}", host.data(), port.data());
+}
 
 Fd claim_abstract_name(const std::string& name) {
   Fd socket = new_socket(AF_UNIX, SOCK_NONBLOCK);

@@ -12,6 +12,10 @@ namespace kestrel::link {
 // How long a silent TCP peer, or one that does not read, is waited for.
 inline constexpr std::chrono::seconds kNetworkPatience{5};
 
+// Of "HOST:PORT". Throws Unreachable if the host is not known, and otherwise vehicle::InputError.
+sockaddr_storage address_of(const std::string& address);
+std::string text_of(const sockaddr_storage& address);
+
 // An abstract socket has no file, so nothing is left behind however its owner dies. Empty if it is taken.
 Fd claim_abstract_name(const std::string& name);
 // Empty if another run is using the folder.

@@ -13,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kRoleNames =
-    std::to_array<std::string_view>({"node", "launcher", "inject", "status", "step", "states"});
+    std::to_array<std::string_view>({"node", "launcher", "inject", "status", "step", "states", "ground"});
 
 template <class Enum, std::size_t N>
 Enum value_named(const json& name, const std::array<std::string_view, N>& names) {

@@ -30,12 +30,14 @@ Journal::Journal(const std::filesystem::path& folder, std::string part, const Jo
   append(std::move(first), false);
 }
 
-void Journal::add(const Intrusion& intrusion) {
-  vehicle::Fault fault = intrusion.fault;
-  const Nanos at = std::exchange(fault.at, {});  // which may be too late for a scenario to say exactly
-  nlohmann::ordered_json line{{"at_ns", at.count()}, {"fault", vehicle::to_toml(fault, vehicle_)}};
-  if (intrusion.mishap_in_life) line["real_in_life"] = *intrusion.mishap_in_life;
-  append(std::move(line), true);
+void Journal::add(std::span<const Intrusion> intrusions) {
+  for (const Intrusion& intrusion : intrusions) {
+    vehicle::Fault fault = intrusion.fault;
+    const Nanos at = std::exchange(fault.at, {});  // which may be too late for a scenario to say exactly
+    nlohmann::ordered_json line{{"at_ns", at.count()}, {"fault", vehicle::to_toml(fault, vehicle_)}};
+    if (intrusion.mishap_in_life) line["real_in_life"] = *intrusion.mishap_in_life;
+    append(std::move(line), &intrusion == &intrusions.back());
+  }
 }
 
 void Journal::set_duration(Nanos duration, Nanos interrupted_at) {

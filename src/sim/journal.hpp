@@ -23,7 +23,7 @@ class Journal {
   Journal(const std::filesystem::path& folder, std::string part, const Job& job, const Outset& outset);
 
   // Synced, so that the record never has a fault that the journal lacks.
-  void add(const Intrusion& intrusion);
+  void add(std::span<const Intrusion> intrusions);
   // It is shorter than the scenario's once the run has been wound up.
   void set_duration(Nanos duration, Nanos interrupted_at);
   // Something has happened that no fault can stand for.

@@ -1,28 +1,20 @@
 #include "sim/lookout.hpp"
 
-#include <fmt/format.h>
-
-#include "vehicle/input_error.hpp"
+#include "vehicle/named.hpp"
 
 namespace kestrel::sim {
 namespace {
 
 constexpr Nanos kLookPeriod = std::chrono::milliseconds(1);
 
-std::size_t place_named(const auto& items, std::string_view name, std::string_view what) {
-  const auto found = std::ranges::find_if(items, [&](const auto& item) { return item.name == name; });
-  if (found == items.end()) throw vehicle::InputError(fmt::format("the vehicle has no {} {:?}", what, name));
-  return found - items.begin();
-}
-
 }  // namespace
 
 Lookout::Lookout(Simulation& simulation, std::string_view stream, std::string_view node)
     : simulation_(simulation),
       format_(simulation.vehicle()),
-      stream_(place_named(simulation.vehicle().streams, stream, "stream")),
+      stream_(vehicle::index_named(simulation.vehicle().streams, stream, "stream", "until")),
       nodes_(node.empty() ? simulation.vehicle().computers()
-                          : only(place_named(simulation.vehicle().nodes, node, "node"))),
+                          : only(vehicle::index_named(simulation.vehicle().nodes, node, "node"))),
       next_look_(simulation.vehicle_time() + kLookPeriod) {
   Engine& engine = simulation.engine();
   engine.catch_up(nodes_);

@@ -46,7 +46,7 @@ std::string Replay::command(Nanos duration, std::span<const Intrusion> intrusion
 
 std::string Replay::from_files(Nanos duration, std::span<const Intrusion> intrusions) const {
   constexpr Nanos kLatestInCommand = std::chrono::days(10);  // --inject takes little more
-  if (!options_.command_for || duration <= Nanos{0} || earlier_.starts_with(kFromFolder) ||
+  if (!options_.command_for || needs_journal_ || duration <= Nanos{0} || earlier_.starts_with(kFromFolder) ||
       intrusions.size() > kMostFaultsInCommand ||
       (!intrusions.empty() && intrusions.back().fault.at > kLatestInCommand))
     return {};

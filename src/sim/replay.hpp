@@ -16,6 +16,8 @@ class Replay {
   void follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle);
   // Something has happened that no command can repeat.
   void roughen() { rough_ = true; }
+  // The journal has sends that are not among the intrusions. True if that is news.
+  bool rely_on_journal() { return !std::exchange(needs_journal_, true); }
   // While it is short, it needs only the input files, and after that only the folder.
   // It ends in a comment if no command can give the very same history.
   [[nodiscard]] std::string command(Nanos duration, std::span<const Intrusion> intrusions) const;
@@ -31,6 +33,7 @@ class Replay {
   const RunOptions& options_;
   std::string earlier_;
   bool rough_;
+  bool needs_journal_ = false;
 };
 
 }  // namespace kestrel::sim

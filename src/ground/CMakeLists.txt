@@ -1,0 +1,2 @@
+find_package(pugixml REQUIRED)
+kestrel_folder(ground kestrel_link pugixml::pugixml)
