@@ -29,7 +29,7 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
   std::vector<std::pair<Nanos, Nanos>> releases;  // when, and how much
   for (StreamId id = 0; id < vehicle.streams.size(); ++id) {
     const vehicle::Stream& stream = vehicle.streams[id];
-    if (stream.class_index > last_class || stream.is_report) continue;
+    if (stream.class_index > last_class || stream.is_report || stream.is_state) continue;
     const Nanos work = stream.burst * vehicle.framing.frames_for(stream.bytes) *
                        vehicle.framing.worst_bits(std::min<int>(stream.bytes, vehicle.framing.max_bytes)) *
                        vehicle.bit_time();

@@ -6,6 +6,7 @@
 
 #include "node/application.hpp"
 #include "node/plant.hpp"
+#include "node/state/replicated.hpp"
 
 namespace kestrel {
 

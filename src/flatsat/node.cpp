@@ -16,6 +16,7 @@
 #include "flatsat/recording_runner.hpp"
 #include "node/gateways.hpp"
 #include "node/log_options.hpp"
+#include "node/state/hosted.hpp"
 #include "os/inheritance.hpp"
 #include "protocol/core/crosslink/linked_computer.hpp"
 #include "protocol/core/on_stock_adapter.hpp"
@@ -231,6 +232,7 @@ void run(const Placement& placement, node::Application& application) {
   LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, identity, segments, record,
                    stop_signal, link ? &*link : nullptr);
   const node::Gateways gateways(vehicle, self, segments, application);
+  const auto replicas = vehicle.states.empty() ? nullptr : node::host_replicas(vehicle, self, disk.log.get(), gateways.front(), {});
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
                             .entropy = std::uniform_int_distribution<std::uint64_t>()(source),
@@ -241,7 +243,7 @@ void run(const Placement& placement, node::Application& application) {
                             .self = self};
   try {
     const auto fly_it = link ? fly<core::LinkedComputer> : disk.log ? fly<core::Computer> : fly<core::Node>;
-    fly_it(plan, vehicle, boot, board, gateways.front(), record, disk);
+    fly_it(plan, vehicle, boot, board, replicas ? *replicas : gateways.front(), record, disk);
   } catch (const InputError&) {
     if (own.is_refused() || identity.is_refused()) record.note_refusal();
     throw;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "deploy/relief.hpp"
+#include "node/state/checkpoint.hpp"
 
 namespace kestrel::node {
 
@@ -12,11 +13,14 @@ disk::LogOptions log_options(const vehicle::Vehicle& vehicle, std::function<Nano
   if (!vehicle.hardware.disk_retention) return options;
   options.retain_entries = 0;
   options.retention_grain = vehicle.retention_grain().value();
+  if (!vehicle.states.empty())
+    options.retention_floor = [states = vehicle.states](protocol::Store& disk) { return retention_floor(states, disk); };
   options.retain_per_start.resize(vehicle.nodes.size());
   // Admission lets a stream run 1% fast by its sender's clock, one release and its jitter ahead, and
   // further after each surge.
   const double haste = (1 + vehicle.hardware.clock_ppm * 1e-6) / 0.99;
-  for (const vehicle::Stream& stream : vehicle.streams) {
+  for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) {
+    if (vehicle.is_stand_in(id++)) continue;
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const Nanos relief = deploy::relief_of(stream);
     const auto messages_in = [&](Nanos time) {

@@ -1,9 +1,11 @@
 // The application of a node that names no program: it submits the node's streams as they are declared.
 #pragma once
 
+#include <list>
 #include <vector>
 
 #include "node/application.hpp"
+#include "node/state/stand_in.hpp"
 #include "node/traffic_schedule.hpp"
 #include "vehicle/scenario.hpp"
 
@@ -30,6 +32,7 @@ class Traffic final : public Application {
   }
   void on_leaving() override { sources_.clear(); }
   void on_surge(int class_index, double factor) override;
+  [[nodiscard]] Machine* machine(std::string_view state) override;
 
  private:
   struct Source {
@@ -47,6 +50,7 @@ class Traffic final : public Application {
   TrafficOptions options_;
   Host* host_ = nullptr;
   std::vector<Source> sources_;  // most urgent first
+  std::list<StandInMachine> machines_;
   bool joined_ = false;
   bool starting_ = false;  // the releases of time 0 are still to be made
 };

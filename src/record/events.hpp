@@ -139,6 +139,13 @@ struct Holding {
     latest_asked,
     latest_given,
     latest_done,  // unless it was provisional
+    // What a replica does to its state, whose first stream is `sum.plain`. Only the second has a range.
+    state_reset,
+    state_applied,  // `sum.weighted` inputs, from the first to the last of those positions
+    state_saved,    // at the mark `first`. `sum.weighted` is a digest of the image.
+    state_loaded,   // likewise
+    state_in_step,  // as of `first`. `sum.weighted` is 1 after on_doubt.
+    state_out_of_step,
   };
   Nanos at{};
   Position first = 0;

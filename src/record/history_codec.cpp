@@ -158,11 +158,11 @@ void HistoryCodec::code_holding(Io& io, Holding& holding) {
   io.plain(Column::rare, holding.first);
   io.near(Column::rare, holding.end, holding.first);
   if (holding.kind == Holding::Kind::read_back || holding.kind == Holding::Kind::fetched ||
-      holding.kind == Holding::Kind::latest_given) {
+      holding.kind == Holding::Kind::latest_given || holding.kind >= Holding::Kind::state_reset) {
     io.plain(Column::rare, holding.sum.plain);
     io.plain(Column::rare, holding.sum.weighted);
   }
-  if (holding.kind > Holding::Kind::latest_done) throw_damaged("a kind is out of range");
+  if (holding.kind > Holding::Kind::state_out_of_step) throw_damaged("a kind is out of range");
   check_nodes(holding.node < kMaxNodes ? only(holding.node) : 0);
 }
 

@@ -120,7 +120,7 @@ std::size_t write_delivered(const record::Reader& run, const Window& window, std
   std::size_t too_long = 0;
   Output output(out);
   const Visit write = [&](Nanos at, const Message& message) {
-    if (message.stream == record::kViewStream || run.info().vehicle.is_report(message.stream) ||
+    if (message.stream == record::kViewStream || run.info().vehicle.is_hidden(message.stream) ||
         at < window.from || at >= window.to)
       return;
     if (message.data.size() > kLongestFdFrame) {

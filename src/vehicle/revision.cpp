@@ -63,6 +63,10 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
     ++place;
     stream.sender = merged.find_node(next.nodes[stream.sender].name).value();
     stream.class_index = merged.find_class(next.classes[stream.class_index].name).value();
+    // Its rate was derived from the load of that time.
+    if (const auto old = std::ranges::find(merged.streams, stream.name, &Stream::name);
+        stream.is_state && old != merged.streams.end())
+      stream.min_gap = stream.period = old->period;
     Stream was = put(merged.streams, stream).value_or(stream);
     const auto keeps = [&](bool same, std::string_view what) {
       require(same, "the {} of stream {:?} has changed; give the stream a new name", what, stream.name);
@@ -85,6 +89,34 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
   }
   require(merged.streams.size() <= kMaxStreams, "it would have over {} streams, counting the retired",
           kMaxStreams);
+}
+
+// A state is all of its inputs since the log began, so no rule of it can change half way.
+void carry_states(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
+  const auto carried = [&](StreamId id) {
+    return static_cast<StreamId>(std::ranges::find(merged.streams, next.streams[id].name, &Stream::name) -
+                                 merged.streams.begin());
+  };
+  merged.states.clear();
+  for (State state : next.states) {
+    for (StreamId& input : state.inputs) input = carried(input);
+    std::ranges::sort(state.inputs);
+    state.first_stream = carried(state.first_stream);
+    for_each_node(std::exchange(state.replicas, 0),
+                  [&](NodeId node) { state.replicas |= only(merged.find_node(next.nodes[node].name).value()); });
+    const auto was = std::ranges::find(earlier.states, state.name, &State::name);
+    if (was == earlier.states.end()) {
+      require(state.first_stream >= earlier.streams.size(), "state {:?} was removed once; give it a new name", state.name);
+      require(!merged.hardware.disk_retention || state.patience,
+              "state {:?} is new, and the disks may have dropped the start of the log; give it patience_ms", state.name);
+    } else {
+      state.first_stream = was->first_stream;
+      require(std::tie(state.replicas, state.bytes, state.inputs, state.transfer) ==
+                  std::tie(was->replicas, was->bytes, was->inputs, was->transfer),
+              "state {:?} has changed, other than in every_ms or patience_ms; give it a new name", state.name);
+    }
+    merged.states.push_back(std::move(state));
+  }
 }
 
 // They go with the plant, which may change.
@@ -157,6 +189,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   carry_nodes(merged, next);
   carry_streams(merged, next);
   keep_segments(merged, earlier, next);
+  carry_states(merged, earlier, next);
   drop_needless_ranks(merged);
   merged.chains = next.chains;
   for (Chain& chain : merged.chains) {

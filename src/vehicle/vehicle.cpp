@@ -109,6 +109,16 @@ const Text& Vehicle::sender_name(StreamId stream) const {
   return name_of({mapping->segment, mapping->device});
 }
 
+const State* Vehicle::state_of_parts(StreamId stream) const {
+  const auto found = std::ranges::find_if(states, [&](const State& one) { return one.is(State::kPart, stream); });
+  return found != states.end() ? &*found : nullptr;
+}
+
+bool Vehicle::is_stand_in(StreamId stream) const {
+  const State* state = state_of_parts(stream);
+  return state != nullptr && stream != state->first_stream + State::kPart;
+}
+
 double Vehicle::load(const Stream& stream) const {
   return stream.burst * framing.mean_message_bits(stream.bytes) / bitrate / Seconds(stream.period).count();
 }

@@ -63,6 +63,7 @@ bool Reading::advance(Nanos to) {
       deliveries_->sweep();
       submits_.sweep();
       gateways_.sweep();
+      states_.sweep();
       // A stretch with no lines at all needs no sweeps.
       next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
     } else if (stop < std::min(situation.next_change(), membership_.next_due())) {
@@ -84,6 +85,7 @@ std::unique_ptr<Reading> Reading::copy() const {
   other->refill_ = refill_;
   other->syncs_ = syncs_;
   other->gateways_ = gateways_;
+  other->states_ = states_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
   return other;
@@ -126,6 +128,7 @@ void Reading::on_life(NodeId node, std::uint32_t life) {
 
 void Reading::on_event(const record::Event& event) {
   gateways_.on_event(event);
+  states_.on_event(event);
   Situation& situation = context_.situation;
   if (event.kind == record::EventKind::submit) {
     context_.rates.on_submit(event, situation);
@@ -150,6 +153,7 @@ void Reading::on_event(const record::Event& event) {
 
 void Reading::on_delivery(const record::Delivery& delivery) {
   gateways_.on_delivery(delivery);
+  states_.on_delivery(delivery);
   if (keeps_log_) {
     refill_.on_delivery(delivery);
     syncs_.on_delivery(delivery, context_);
@@ -172,6 +176,7 @@ void Reading::on_fault(const record::Fault& fault) {
     context_.verdict.resumed = {fault.at, tally.submitted, tally.judged, tally.views};
   leavers_.on_fault(fault);
   gateways_.on_fault(fault);
+  states_.on_fault(fault);
   if (fault.node != kNoNode) {
     if (fault.kind == FaultKind::plan_refused) context_.verdict.plans_refused |= only(fault.node);
     if (fault.kind == FaultKind::crash) submits_.on_crash(only(fault.node));
@@ -207,6 +212,7 @@ void Reading::end_part(Nanos at) {
 
 void Reading::on_holding(const record::Holding& holding) {
   if (!keeps_log_) return;
+  if (holding.kind >= record::Holding::Kind::state_reset) return states_.on_holding(holding);
   if (holding.kind == record::Holding::Kind::inventory) {
     refill_.catch_up();
     syncs_.on_inventory(holding, refill_.copies());
@@ -245,6 +251,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   if (!verdict.finished) verdict.end.at = verdict.end.submits_end = end;
   membership_.time_overdue_removals();
   if (verdict.finished) gateways_.on_end();
+  states_.catch_up(kNever);
   situation.end();
   submits_.finish(verdict.finished);
   deliveries_->finish(log);

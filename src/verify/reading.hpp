@@ -10,6 +10,7 @@
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
+#include "verify/states.hpp"
 #include "verify/sure_syncs.hpp"
 
 namespace kestrel::record {
@@ -56,7 +57,7 @@ class Reading {
   [[nodiscard]] const BlockDigests& delivered() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
-                       gateways_, refill_, syncs_, next_sweep_);
+                       gateways_, states_, refill_, syncs_, next_sweep_);
 
  private:
   void end_part(Nanos at);
@@ -72,6 +73,7 @@ class Reading {
   Refill refill_{context_};
   SureSyncs syncs_{context_.vehicle.computers()};
   Gateways gateways_{context_, keeps_log_};
+  States states_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;
 };

@@ -152,6 +152,47 @@ std::string crossings_text(const vehicle::Vehicle& vehicle, const Verdict& verdi
   return text;
 }
 
+Replications replications_of(const vehicle::State& state, const Verdict& verdict) {
+  const auto found = verdict.states.find(state.first_stream);
+  return found != verdict.states.end() ? found->second : Replications{};
+}
+
+Json states_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  Json states = Json::array();
+  for (const vehicle::State& state : vehicle.states) {
+    const Replications seen = replications_of(state, verdict);
+    std::vector<std::string> in_step;
+    for_each_node(seen.in_step, [&](NodeId node) { in_step.push_back(vehicle.nodes[node].name); });
+    states.push_back({{"name", state.name},
+                      {"checkpoints", seen.checkpoints},
+                      {"joins", seen.joins},
+                      {"joins_judged", seen.joins_judged},
+                      {"slowest_join_us", micros(seen.slowest_join)},
+                      {"join_limit_us", micros(vehicle.join_time(state))},
+                      {"rebuilds", seen.rebuilds},
+                      {"slowest_rebuild_us", micros(seen.slowest_rebuild)},
+                      {"doubts", seen.doubts},
+                      {"in_step", in_step}});
+  }
+  return states;
+}
+
+std::string states_text(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  std::string text;
+  for (const vehicle::State& state : vehicle.states) {
+    if (!verdict.states.contains(state.first_stream)) continue;
+    const Replications seen = replications_of(state, verdict);
+    text += fmt::format("  state     {}: {} checkpoints, and {} of {} replicas in step at the end\n", state.name,
+                        seen.checkpoints, std::popcount(seen.in_step), std::popcount(state.replicas));
+    if (seen.joins_judged != 0)
+      text += fmt::format("            {} joins met no further fault, and the slowest took {}\n", seen.joins_judged, millis(seen.slowest_join));
+    if (seen.rebuilds != 0)
+      text += fmt::format("            {} rebuilds from the log, and the slowest took {}\n", seen.rebuilds, millis(seen.slowest_rebuild));
+    if (seen.doubts != 0) text += fmt::format("            on_doubt was called {} times\n", seen.doubts);
+  }
+  return text;
+}
+
 std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   const Tally& tally = verdict.tally;
   std::string text = fmt::format(
@@ -166,7 +207,7 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   }
   text += fmt::format("  bus load  a {:.1f}%, b {:.1f}%; {} omissions\n", 100 * total(verdict.load[0]),
                       100 * total(verdict.load[1]), tally.omissions);
-  text += crossings_text(info.vehicle, verdict);
+  text += crossings_text(info.vehicle, verdict) + states_text(info.vehicle, verdict);
   if (verdict.max_clock_error != Nanos{0})
     text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
   if (tally.group_restarts + tally.exclusions + tally.misled != 0) {
@@ -239,7 +280,7 @@ std::vector<std::string> silent_streams(const vehicle::Vehicle& vehicle, const V
   std::vector<std::string> names;
   for (std::size_t index = 0; const StreamLatency& seen : verdict.streams) {
     const vehicle::Stream& stream = vehicle.streams[index++];
-    if (!seen.submitted && !stream.retired && !stream.is_report && !stream.ground &&
+    if (!seen.submitted && !stream.retired && !stream.is_report && !stream.ground && !stream.is_state &&
         contains(programs, stream.sender))
       names.push_back(stream.name);
   }
@@ -372,6 +413,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   }
   summary["chains"] = chains_json(info.vehicle, verdict);
   if (!info.vehicle.segments.empty()) summary["crossings"] = crossings_json(info.vehicle, verdict);
+  if (!info.vehicle.states.empty()) summary["states"] = states_json(info.vehicle, verdict);
   summary["promises"] = promises_json(verdict);
   summary["plans_refused"] = Json::array();
   for_each_node(verdict.plans_refused,

@@ -1,0 +1,12 @@
+// A vehicle file's [[state]] tables. Internal to vehicle/.
+#pragma once
+
+#include "vehicle/toml_table.hpp"
+
+namespace kestrel::vehicle {
+
+// After all other streams. It adds the state's own, unless the file has them, as one that to_toml wrote does.
+void add_state(Vehicle& vehicle, const TomlTable& table);
+std::string to_toml(const State& state, const Vehicle& vehicle);
+
+}  // namespace kestrel::vehicle
