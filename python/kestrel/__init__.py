@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from kestrel._core import Node, PlantHost
 from kestrel.application import MS, SECOND, US, Application, Fate, Message, Refusal, View, run
 from kestrel.plant import Plant
+from kestrel.replicated import Replicated, StateMachine
 from kestrel.signals import Signal
 
 if TYPE_CHECKING:
@@ -26,9 +27,11 @@ __all__ = [
     "PlantHost",
     "ProgramFailed",
     "Refusal",
+    "Replicated",
     "Run",
     "Signal",
     "Simulation",
+    "StateMachine",
     "View",
     "analyze",
     "run",

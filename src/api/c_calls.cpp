@@ -202,6 +202,17 @@ int kestrel_shortfall(std::uint64_t* short_of_copies, std::uint64_t* to_refill) 
   });
 }
 
+int kestrel_replicate(const kestrel_state* state) {
+  return with_host<node>([&](auto& /*host*/) {
+    required(required(state)->name);
+    required(state->data);
+    required(state->apply);
+    return node().replicate(*state);
+  });
+}
+
+bool kestrel_in_step(int state) { return thread.node != nullptr && state >= 0 && node().is_in_step(state); }
+
 int kestrel_sense(const char* output, double* value) {
   return with_host<node>([&](auto& host) { *required(value) = host.sense(required(output)); });
 }

@@ -90,6 +90,31 @@ void CNode::on_start(node::Host& host) {
   host_ = &host;
   vehicle_.emplace(host.vehicle(), options_.streams);
   coroutine_.suspend();
+  is_starting_ = false;
+}
+
+int CNode::replicate(const kestrel_state& state) {
+  const std::string name = state.name;
+  const auto& states = host_->vehicle().states;
+  const auto declared = std::ranges::find(states, name, &vehicle::State::name);
+  if (declared == states.end() || !contains(declared->replicas, host_->self()))
+    throw std::invalid_argument("this node is no replica of a state named " + name);
+  if (!is_starting_ || machine(name) != nullptr)
+    throw std::invalid_argument("call kestrel_replicate once for each state, before the first wait");
+  if ((state.save == nullptr) != (state.load == nullptr)) throw std::invalid_argument("give both save and load, or neither");
+  const int number = static_cast<int>(machines_.size());
+  machines_.emplace_back(state, *declared, *vehicle_, [this, number](kestrel_event_kind kind, node::Position position) {
+    tell(kind, [&](kestrel_event& event) {
+      event.number = number;
+      event.position = position;
+    });
+  });
+  return number;
+}
+
+node::Machine* CNode::machine(std::string_view state) {
+  const auto found = std::ranges::find(machines_, state, &CMachine::name);
+  return found != machines_.end() ? &*found : nullptr;
 }
 
 void CNode::on_timer() {

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 
+#include "c_machine.hpp"
 #include "c_vehicle.hpp"
 #include "coroutine.hpp"
 #include "event_queue.hpp"
@@ -51,6 +53,8 @@ class CNode final : public CProgram, node::Application {
   bool poll(kestrel_event& event);
   void sleep_until(Nanos until) { wait_for(until, false); }
   void listen(int stream, bool on);
+  int replicate(const kestrel_state& state);
+  [[nodiscard]] bool is_in_step(std::size_t state) const { return state < machines_.size() && machines_[state].is_in_step(); }
   void finish() override;
 
  private:
@@ -80,6 +84,7 @@ class CNode final : public CProgram, node::Application {
   void on_provisional(node::Position from) override;
   void on_fetch_done() override { tell(KESTREL_EVENT_FETCH_DONE); }
   void on_surge(int class_index, double factor) override;
+  [[nodiscard]] node::Machine* machine(std::string_view state) override;
 
   kestrel_options options_;
   node::Host* host_ = nullptr;
@@ -87,6 +92,8 @@ class CNode final : public CProgram, node::Application {
   bool awaits_event_ = false;
   std::bitset<kMaxStreams> ignored_;
   EventQueue events_;
+  std::deque<CMachine> machines_;
+  bool is_starting_ = true;
 };
 
 class CPlant final : public CProgram, node::Plant {

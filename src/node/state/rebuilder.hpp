@@ -6,7 +6,6 @@
 #pragma once
 
 #include "node/state/keeper.hpp"
-#include "protocol/core/plan.hpp"
 
 namespace kestrel::node {
 
@@ -24,12 +23,14 @@ class Rebuilder {
     Position held_from = 0;  // its backlog has every input from here on
     bool is_eldest = false;  // no replica can be in step unknown to it
     bool all_computers = false;
+    // Until then it fetches little, since another replica may need only that, and they share the spare time.
+    Nanos defers_until = kLongAgo;
   };
 
   Rebuilder(Keeper& keeper, protocol::Store* disk, std::span<std::uint8_t> room)
       : keeper_(keeper), state_(keeper.state()), disk_(disk), gathered_(room) {
     for (const StreamId input : state_.inputs)
-      window_ = std::min<Position>(window_, room.size() / (Backlog::kBytesEach + keeper.vehicle().streams[input].bytes));
+      longest_window_ = std::min<Position>(longest_window_, room.size() / (Backlog::kBytesEach + keeper.vehicle().streams[input].bytes));
   }
 
   // The state or the image is about to be used for something else.
@@ -76,6 +77,8 @@ class Rebuilder {
     following
   };
 
+  // Each that comes full is followed by a longer one.
+  static constexpr Position kFirstWindow = 64;
   static constexpr Position kLongestWindow = 1024;
   // Of its own disk, so that no callback is long. That is over ten times as fast as any bus adds to it.
   static constexpr int kEntriesInASlice = 64;
@@ -99,14 +102,15 @@ class Rebuilder {
   const vehicle::State& state_;
   protocol::Store* disk_;
   Backlog gathered_;  // the inputs that it has read, and not yet applied
-  Position window_ = kLongestWindow;
+  Position longest_window_ = kLongestWindow;
+  Position window_ = kFirstWindow;
   Phase phase_ = Phase::idle;
   Position next_ = 0;    // it has read all before this
   Position newest_ = 0;  // the checkpoint of any receipt, or 0
   Position receipt_at_ = 0;
   Position lost_ = 0;    // one that had a receipt, and yet is not whole in the log
   Position doubt_ = kNowhere;
-  protocol::core::Era eras_to_skip_ = 0;  // in the next window, since the last ended in a hole
+  bool in_hole_ = false;  // the last window had no entry
 
   std::optional<Fetch> wish_;
   std::optional<Fetch> asked_;
@@ -134,7 +138,10 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   }
   const Position begun = phase_ == Phase::locating ? 0 : phase_ == Phase::seeking ? keeper_.image().mark() : next_;
   if (newest_ > begun) start_at(newest_);
+  if (phase_ == Phase::locating && own_from(0).first == 0) start_at(0);
+  const bool defers = outlook.now < outlook.defers_until;
   if (phase_ == Phase::locating) {
+    if (defers) return outlook.defers_until;
     wish_.emplace();
     return kNever;
   }
@@ -148,8 +155,9 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (next_ >= end) return kNever;
   if (read_own_disk(end)) return outlook.now + kBetweenSlices;
   if (outlook.now < retry_at_) return retry_at_;
+  if (defers && window_ > 2 * kFirstWindow) return outlook.defers_until;
   const bool must_look = is_out_of_patience(outlook) && looked_at_ < blocked_since_;
-  wish_ = replays_ >= kReplaysBetweenLooks || must_look ? Fetch{} : Fetch{next_window(end)};
+  wish_ = (replays_ >= kReplaysBetweenLooks && !defers) || must_look ? Fetch{} : Fetch{next_window(end)};
   return kNever;
 }
 
@@ -157,7 +165,8 @@ inline void Rebuilder::start_at(Position checkpoint) {
   phase_ = checkpoint == 0 ? Phase::following : Phase::seeking;
   next_ = checkpoint;
   gathered_.clear();
-  eras_to_skip_ = 0;
+  in_hole_ = false;
+  window_ = kFirstWindow;
   replays_ = 0;
   blocked_since_ = kNever;
   if (checkpoint != 0) {
@@ -212,16 +221,15 @@ inline bool Rebuilder::read_own_disk(Position end) {
     take(position, entry);
   }
   if (position == next_) return false;
-  eras_to_skip_ = 0;
+  window_ = kFirstWindow;
+  in_hole_ = false;
   advance(position);
   return true;
 }
 
-// No fetch can be called off, so each is short. But the hole at the end of an era is crossed in one step.
+// No fetch can be called off, so each is short. But a hole between eras has millions of positions.
 inline Range Rebuilder::next_window(Position end) const {
-  using namespace protocol::core;  // NOLINT(google-build-using-namespace)
-  const Position from = eras_to_skip_ == 0 ? next_ : era_base(era_at(next_) + eras_to_skip_);
-  return {next_, std::min({from + window_, end, own_from(next_ + 1).first})};
+  return {next_, std::min({in_hole_ ? end : next_ + std::min(window_, longest_window_), end, own_from(next_ + 1).first})};
 }
 
 inline void Rebuilder::on_fetched(Position position, const Entry& entry) {
@@ -257,8 +265,8 @@ inline void Rebuilder::on_fetch_done(const Outlook& outlook) {
     blocked_since_ = std::min(blocked_since_, outlook.now);
     retry_at_ = outlook.now + std::exchange(pause_, std::min(2 * pause_, kLongestPause));
   }
-  if (sure_to == end) eras_to_skip_ = given_end_ == next_ ? std::max(2 * eras_to_skip_, 1U) : 0;
-  if (sure_to != end && sure_to != next_) eras_to_skip_ = 0;
+  if (sure_to != next_) in_hole_ = sure_to == end && given_end_ == next_;
+  if (sure_to != next_ && given_end_ == end) window_ = std::min(2 * window_, kLongestWindow);
   advance(sure_to);
 }
 

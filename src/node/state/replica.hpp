@@ -228,7 +228,10 @@ inline void Replica::on_refuse(StreamId stream) {
 }
 
 inline Rebuilder::Outlook Replica::outlook() const {
-  return {host_->own_time(), end_, held_from_, members_ != 0 && elders_ == 0, (computers_ & ~members_) == 0};
+  constexpr int kRejoinsToDefer = 10;
+  const bool another_has_disk = (state_.replicas & computers_ & members_ & ~me_) != 0;
+  return {host_->own_time(), end_, held_from_, members_ != 0 && elders_ == 0, (computers_ & ~members_) == 0,
+          another_has_disk ? joined_at_ + kRejoinsToDefer * keeper_.vehicle().hardware.rejoin_time() : kLongAgo};
 }
 
 inline Nanos Replica::work() {
