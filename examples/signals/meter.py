@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Adds up all the litres of coolant.dbc, the same on every node that runs it. meter.toml declares that state."""
+"""Adds up the litres of coolant.dbc, the same on every node that runs it. meter.toml declares the state."""
 
 import kestrel
 

@@ -1,4 +1,4 @@
-"""Judges a run of ledger.cpp from `kestrel history` and the replicas' own files. It knows nothing of checkpoints."""
+"""Judges a run of ledger.cpp from its history and the replicas' own files, whatever its checkpoints were."""
 
 import bisect
 import json
@@ -72,7 +72,9 @@ class Oracle:
             if position <= link.position:
                 self.found.wrong.append(f"{position} was applied after {link.position}")
             if self.known.get(position) != contents:
-                self.found.wrong.append(f"{position} was applied as {contents}, and is {self.known.get(position)}")
+                self.found.wrong.append(
+                    f"{position} was applied as {contents}, and is {self.known.get(position)}"
+                )
             index = bisect.bisect_left(self.accepted, position)
             weight = 2 * (1 + digest % (self.words - 1)) + 1
             link = self.links[digest] = Link(
@@ -110,15 +112,16 @@ class Oracle:
                     self.found.wrong.append(f"{where}: an accepted input is missing")
 
     def judge_times(self, replicas: list[str], join_us: float, end_us: float, calm_us: float) -> None:
-        """A join is timed if another replica was in step, and no fault was in force from `calm_us` before it."""
+        """A join is timed if another replica was in step, and no fault lasted from `calm_us` before it."""
         history = lines(self.kestrel, "history", self.run, "--event", "view,excluded,fault")
         own = ",".join(f"ledger.part@{node}" for node in replicas)
         times = {
             (line["node"], line["pos"]): line["t"]
-            for line in history + lines(self.kestrel, "history", self.run, "--event", "deliver", "--stream", own)
+            for line in history
+            + lines(self.kestrel, "history", self.run, "--event", "deliver", "--stream", own)
             if "pos" in line
         }
-        in_step_at = defaultdict(list)
+        in_step_at: dict[str, list[float]] = defaultdict(list)
         for (node, _), rows in self.files.items():
             in_step_at[node] += [times[node, int(row[1])] for row in rows if row[0] == "in_step"]
         spells: list[tuple[str, float, float, float]] = []  # node, joined, in step, gone
@@ -141,10 +144,24 @@ class Oracle:
                     self.found.rebuilds_ms.append((step - since) / 1000)
                 continue
             until = min(step, since + join_us)
-            lasts = ("link_down", "bus_off", "bus_down", "split", "noise", "babble", "surge", "pause", "scarce")
+            lasts = (
+                "link_down",
+                "bus_off",
+                "bus_down",
+                "split",
+                "noise",
+                "babble",
+                "surge",
+                "pause",
+                "scarce",
+            )
             disturbed = any(
                 since < fault["t"] <= until
-                or (fault["t"] <= since and fault["kind"] in lasts and (fault.get("until") or 1e18) > since - calm_us)
+                or (
+                    fault["t"] <= since
+                    and fault["kind"] in lasts
+                    and (fault.get("until") or 1e18) > since - calm_us
+                )
                 for fault in faults
             )
             if since == 0 or disturbed or until > end_us or any(since < g <= until for *_, g in spells):

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Flies a campaign's faults against ledger.cpp, and has oracle.py judge each run. README.md has the commands."""
+"""Flies a campaign's faults against ledger.cpp, and has oracle.py judge each run. See README.md."""
 
 import argparse
 import json
@@ -29,13 +29,22 @@ def draw_vehicle(seed: int, program: Path | None) -> tuple[str, dict[str, Any]]:
     bus = draw.choice(list(BUSES))
     size = draw.choices([16, 64, 1024, 8192, 65536], [6, 4, 7, 2, 1])[0]
     computers = [f"c{n}" for n in range(draw.choice([3, 3, 5]))]
-    replicas = draw.choice([computers, computers, computers[1:], ["c2", "u0"], ["u0", "u1"], ["c0", "c1", "u0"]])
-    shape = {"bus": bus, "bytes": size, "replicas": replicas, "patient": draw.random() < 0.15, "computers": computers}
+    replicas = draw.choice(
+        [computers, computers, computers[1:], ["c2", "u0"], ["u0", "u1"], ["c0", "c1", "u0"]]
+    )
+    shape = {
+        "bus": bus,
+        "bytes": size,
+        "replicas": replicas,
+        "patient": draw.random() < 0.15,
+        "computers": computers,
+    }
     text = f'name = "ledger"\n{BUSES[bus]}'
     if draw.random() < 0.4:
         text += ("" if bus == "stock" else "[hardware]\n") + "disk_retention_s = 1\n"
     slow = 10 if bus == "stock" else 1
-    text += f"[bound]\ncrashes = {len(computers) // 2}\n[classes]\ncommand = {20 * slow}\nbulk = {100 * min(slow, 4)}\n"
+    text += f"[bound]\ncrashes = {len(computers) // 2}\n"
+    text += f"[classes]\ncommand = {20 * slow}\nbulk = {100 * min(slow, 4)}\n"
     for node in computers + sorted({"s0", "s1", *replicas} - set(computers)):
         text += f'[[node]]\nname = "{node}"\nrole = "{"computer" if node in computers else "unit"}"\n'
         if program and node in replicas:
@@ -62,18 +71,24 @@ def fly(options: argparse.Namespace, seed: int) -> dict[str, Any]:
     # The campaign's faults span several checkpoints, and then there is time to rebuild the state and send it.
     relentless, join_s = seed % 3 == 0, state["join_us"] / 1e6
     stormy_s = max(2.5, 1.2 * join_s) * (2 if shape["bus"] == "stock" and join_s < 3 else 1)
-    faults = subprocess.check_output([options.draw, vehicle, str(seed), str(stormy_s), str(int(relentless))], text=True)
+    faults = subprocess.check_output(
+        [options.draw, vehicle, str(seed), str(stormy_s), str(int(relentless))], text=True
+    )
     duration_s = float(re.findall(r"duration_s = (.*)", faults)[0]) + 1.5 + 1.5 * join_s
     scenario.write_text(re.sub(r"duration_s = .*", f"duration_s = {duration_s:.3f}", faults))
     vehicle.write_text(draw_vehicle(seed, options.ledger)[0])
-    flown = subprocess.run([options.kestrel, "run", vehicle, scenario, "--out", run], capture_output=True, text=True)
+    flown = subprocess.run(
+        [options.kestrel, "run", vehicle, scenario, "--out", run], capture_output=True, text=True
+    )
     if flown.returncode not in (0, 1):
         return {"seed": seed, **shape, "error": flown.stderr[-300:]}
 
     summary = json.loads((run / "summary.json").read_text())
     oracle = Oracle(options.kestrel, run, INPUTS, shape["bytes"])
     oracle.judge_states(shape["patient"])
-    oracle.judge_times(shape["replicas"], state["join_us"], 1e6 * duration_s, 1e6 if shape["bus"] == "stock" else 5e5)
+    oracle.judge_times(
+        shape["replicas"], state["join_us"], 1e6 * duration_s, 1e6 if shape["bus"] == "stock" else 5e5
+    )
     found = asdict(oracle.found) | {"wrong": oracle.found.wrong[:3]}
     views = lines(options.kestrel, "history", run, "--event", "view")
     checks = sorted({one["check"] for promise in summary["promises"].values() for one in promise["first"]})
@@ -101,7 +116,9 @@ def sum_up(results: list[dict[str, Any]]) -> None:
     results = [result for result in results if "error" not in result]
     stuck = [one["seed"] for one in results if one["owed_at_end"] and one["computers_at_end"]]
     print(len(results), "runs,", sum(one["relentless"] for one in results), "relentless")
-    print("runs:", dict(Counter(one["bus"] for one in results)), dict(Counter(one["bytes"] for one in results)))
+    print(
+        "runs:", dict(Counter(one["bus"] for one in results)), dict(Counter(one["bytes"] for one in results))
+    )
     for key in ("claims", "restarts", "doubts", "duration_s"):
         print(f"{key}:", round(sum(one[key] for one in results)))
     for key in ("timed_joins_ms", "rebuilds_ms"):

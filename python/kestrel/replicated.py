@@ -11,7 +11,8 @@ _IMAGE_FORMAT = 2
 
 
 class _Applies(Protocol):
-    def apply(self, message: Message) -> object: ...
+    def apply(self, message: Message) -> object:
+        ...
 
 
 State = TypeVar("State", bound=_Applies)
@@ -20,9 +21,9 @@ State = TypeVar("State", bound=_Applies)
 class StateMachine(Generic[State]):
     """One state of a program that has several. `new_state` makes the state before any input.
 
-    The state's `apply(message)` may read nothing but the message and the state, and change nothing but the state.
-    Its attributes must be numbers, strings, bytes, None, and tuples, lists, sets and dicts of those. Any other state
-    needs `save() -> bytes`, which gives equal bytes for equal states, and `load(image)`.
+    The state's `apply(message)` may read only the message and the state, and change only the state. Its
+    attributes must be numbers, strings, bytes, None, and tuples, lists, sets and dicts of those. Any other
+    state needs `save() -> bytes`, which gives equal bytes for equal states, and `load(image)`.
     """
 
     def __init__(self, new_state: Callable[[], State]) -> None:
@@ -42,7 +43,7 @@ class StateMachine(Generic[State]):
         """The state is None until the next on_in_step."""
 
     def on_doubt(self, position: int) -> None:
-        """Just before on_in_step: the state may lack accepted inputs, since patience_ms once ran out there."""
+        """Just before on_in_step: the state may lack accepted inputs, since patience_ms ran out there."""
 
     def _reset(self) -> Callable[[Message], object]:
         self._state = self._new_state()

@@ -33,7 +33,9 @@ std::string states_text(const vehicle::Vehicle& vehicle, const Analysis& analysi
         "With a replica in step and no further fault, a joiner is in step within {} ms{}.\n\n",
         state.name, in_ms(state.every), 100 * vehicle.load(parts_of(vehicle, state)),
         in_ms(transfer_of(vehicle, state)), in_ms(vehicle.join_time(state)),
-        meets_deadlines(vehicle, analysis, state) ? "" : ", if its checkpoints meet their deadline, which is NOT PROVED");
+        meets_deadlines(vehicle, analysis, state)
+            ? ""
+            : ", if its checkpoints meet their deadline, which is NOT PROVED");
   }
   return text;
 }

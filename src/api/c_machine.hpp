@@ -15,10 +15,15 @@ class CMachine final : public node::Machine {
 
   // Throws std::invalid_argument if the state does not fit.
   CMachine(const kestrel_state& given, const vehicle::State& declared, const CVehicle& vehicle, Tell tell)
-      : given_(given), declared_(declared), vehicle_(vehicle), tell_(std::move(tell)), first_(declared.bytes) {
+      : given_(given),
+        declared_(declared),
+        vehicle_(vehicle),
+        tell_(std::move(tell)),
+        first_(declared.bytes) {
     const std::size_t size = save(first_);
     if (size > first_.size())
-      throw std::invalid_argument("the state needs more than the `bytes` of its [[state]]: " + std::to_string(size));
+      throw std::invalid_argument("the state needs more than the `bytes` of its [[state]]: " +
+                                  std::to_string(size));
     first_.resize(size);
   }
 
@@ -26,7 +31,8 @@ class CMachine final : public node::Machine {
 
  private:
   void reset() override {
-    if (!load(first_)) throw std::runtime_error("the state " + declared_.name + " cannot load what it has saved");
+    if (!load(first_))
+      throw std::runtime_error("the state " + declared_.name + " cannot load what it has saved");
   }
   void apply(node::Position position, const node::Entry& input, std::string_view /*stream*/) override {
     event_.position = position;
@@ -34,7 +40,8 @@ class CMachine final : public node::Machine {
     event_.size = input.bytes().size();
     std::ranges::copy(input.bytes(), event_.data);
     given_.apply(given_.data, &event_);
-    std::fill_n(event_.data, event_.size, 0);  // so that what lies past the next one is alike at every replica
+    std::fill_n(event_.data, event_.size,
+                0);  // so that what lies past the next one is alike at every replica
   }
   [[nodiscard]] std::size_t save(std::span<std::uint8_t> image) const override {
     if (given_.save != nullptr) return given_.save(given_.data, image.data(), image.size());

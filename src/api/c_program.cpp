@@ -101,14 +101,16 @@ int CNode::replicate(const kestrel_state& state) {
     throw std::invalid_argument("this node is no replica of a state named " + name);
   if (!is_starting_ || machine(name) != nullptr)
     throw std::invalid_argument("call kestrel_replicate once for each state, before the first wait");
-  if ((state.save == nullptr) != (state.load == nullptr)) throw std::invalid_argument("give both save and load, or neither");
+  if ((state.save == nullptr) != (state.load == nullptr))
+    throw std::invalid_argument("give both save and load, or neither");
   const int number = static_cast<int>(machines_.size());
-  machines_.emplace_back(state, *declared, *vehicle_, [this, number](kestrel_event_kind kind, node::Position position) {
-    tell(kind, [&](kestrel_event& event) {
-      event.number = number;
-      event.position = position;
-    });
-  });
+  machines_.emplace_back(state, *declared, *vehicle_,
+                         [this, number](kestrel_event_kind kind, node::Position position) {
+                           tell(kind, [&](kestrel_event& event) {
+                             event.number = number;
+                             event.position = position;
+                           });
+                         });
   return number;
 }
 

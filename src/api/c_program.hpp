@@ -54,7 +54,9 @@ class CNode final : public CProgram, node::Application {
   void sleep_until(Nanos until) { wait_for(until, false); }
   void listen(int stream, bool on);
   int replicate(const kestrel_state& state);
-  [[nodiscard]] bool is_in_step(std::size_t state) const { return state < machines_.size() && machines_[state].is_in_step(); }
+  [[nodiscard]] bool is_in_step(std::size_t state) const {
+    return state < machines_.size() && machines_[state].is_in_step();
+  }
   void finish() override;
 
  private:

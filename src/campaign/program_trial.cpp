@@ -25,7 +25,9 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   if (std::ranges::none_of(job.vehicle.nodes, &vehicle::Node::retired)) return std::nullopt;
   sim::Job earlier{job.vehicle, vehicle::Scenario(), job.protocol};
   std::vector<vehicle::Stream>& streams = earlier.vehicle.streams;
-  if (streams.size() > 1 && !streams.back().retired && !streams.back().is_report && job.vehicle.states.empty()) streams.pop_back();
+  if (streams.size() > 1 && !streams.back().retired && !streams.back().is_report &&
+      job.vehicle.states.empty())
+    streams.pop_back();
   for (vehicle::Stream& stream : streams) stream.retired = false;
   for (vehicle::Node& node : earlier.vehicle.nodes) node.retired = false;
   earlier.scenario.seed = job.scenario.seed;

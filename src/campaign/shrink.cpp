@@ -69,7 +69,8 @@ class Shrinker {
       simplify_faults();
       name_victims();
       // These may need any of its streams and nodes.
-      if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty() || !best_.vehicle.states.empty()) continue;
+      if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty() || !best_.vehicle.states.empty())
+        continue;
       const auto follows_submit = [](const Fault& one) {
         return one.after && one.after->kind == vehicle::Trigger::Kind::submit;
       };

@@ -232,7 +232,9 @@ void run(const Placement& placement, node::Application& application) {
   LinuxBoard board(interface, vehicle.hardware, plan.timing.beat, disk, identity, segments, record,
                    stop_signal, link ? &*link : nullptr);
   const node::Gateways gateways(vehicle, self, segments, application);
-  const auto replicas = vehicle.states.empty() ? nullptr : node::host_replicas(vehicle, self, disk.log.get(), gateways.front(), {});
+  const auto replicas = vehicle.states.empty()
+                            ? nullptr
+                            : node::host_replicas(vehicle, self, disk.log.get(), gateways.front(), {});
   std::random_device source;
   const firmware::Boot boot{.now = socketcan::steady_now(),
                             .entropy = std::uniform_int_distribution<std::uint64_t>()(source),

@@ -14,7 +14,9 @@ disk::LogOptions log_options(const vehicle::Vehicle& vehicle, std::function<Nano
   options.retain_entries = 0;
   options.retention_grain = vehicle.retention_grain().value();
   if (!vehicle.states.empty())
-    options.retention_floor = [states = vehicle.states](protocol::Store& disk) { return retention_floor(states, disk); };
+    options.retention_floor = [states = vehicle.states](protocol::Store& disk) {
+      return retention_floor(states, disk);
+    };
   options.retain_per_start.resize(vehicle.nodes.size());
   // Admission lets a stream run 1% fast by its sender's clock, one release and its jitter ahead, and
   // further after each surge.

@@ -41,8 +41,8 @@ void Traffic::on_start(Host& host) {
   host_ = &host;
   const auto& streams = host.vehicle().streams;
   for (StreamId id = 0; id < streams.size(); ++id) {
-    if (streams[id].sender != host.self() || streams[id].retired || streams[id].ground || streams[id].is_state ||
-        host.vehicle().is_from_device(id))
+    if (streams[id].sender != host.self() || streams[id].retired || streams[id].ground ||
+        streams[id].is_state || host.vehicle().is_from_device(id))
       continue;
     sources_.push_back({id, &streams[id], ReleaseSchedule(streams[id], id, options_.seed),
                         vehicle::Random(options_.seed, kPayloadDraw + id, host.life())});
@@ -53,7 +53,8 @@ void Traffic::on_start(Host& host) {
 }
 
 Machine* Traffic::machine(std::string_view state) {
-  return &machines_.emplace_back(std::ranges::find(host_->vehicle().states, state, &vehicle::State::name)->bytes);
+  return &machines_.emplace_back(
+      std::ranges::find(host_->vehicle().states, state, &vehicle::State::name)->bytes);
 }
 
 void Traffic::on_timer() {

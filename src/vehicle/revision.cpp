@@ -102,18 +102,22 @@ void carry_states(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) 
     for (StreamId& input : state.inputs) input = carried(input);
     std::ranges::sort(state.inputs);
     state.first_stream = carried(state.first_stream);
-    for_each_node(std::exchange(state.replicas, 0),
-                  [&](NodeId node) { state.replicas |= only(merged.find_node(next.nodes[node].name).value()); });
+    for_each_node(std::exchange(state.replicas, 0), [&](NodeId node) {
+      state.replicas |= only(merged.find_node(next.nodes[node].name).value());
+    });
     const auto was = std::ranges::find(earlier.states, state.name, &State::name);
     if (was == earlier.states.end()) {
-      require(state.first_stream >= earlier.streams.size(), "state {:?} was removed once; give it a new name", state.name);
+      require(state.first_stream >= earlier.streams.size(), "state {:?} was removed once; give it a new name",
+              state.name);
       require(!merged.hardware.disk_retention || state.patience,
-              "state {:?} is new, and the disks may have dropped the start of the log; give it patience_ms", state.name);
+              "state {:?} is new, and the disks may have dropped the start of the log; give it patience_ms",
+              state.name);
     } else {
       state.first_stream = was->first_stream;
       require(std::tie(state.replicas, state.bytes, state.inputs, state.transfer) ==
                   std::tie(was->replicas, was->bytes, was->inputs, was->transfer),
-              "state {:?} has changed, other than in every_ms or patience_ms; give it a new name", state.name);
+              "state {:?} has changed, other than in every_ms or patience_ms; give it a new name",
+              state.name);
     }
     merged.states.push_back(std::move(state));
   }

@@ -55,7 +55,8 @@ std::vector<std::uint8_t> read_signal_values(const TomlTable& table, const Strea
 void read_send(Fault& send, const TomlTable& table, const Vehicle& vehicle) {
   const std::string name = table.text("stream").value();
   const auto stream = std::ranges::find(vehicle.streams, name, &Stream::name);
-  if (stream == vehicle.streams.end()) table.fail("stream", "no stream is named " + toml_string(name));
+  if (stream == vehicle.streams.end() || stream->is_state)
+    table.fail("stream", "no stream is named " + toml_string(name));
   send.stream = static_cast<StreamId>(stream - vehicle.streams.begin());
   if (stream->retired) table.fail("stream", fmt::format("stream {} is retired", toml_string(name)));
   if (vehicle.is_from_device(send.stream))

@@ -30,7 +30,8 @@ std::vector<StreamId> read_inputs(const Vehicle& vehicle, const TomlTable& table
     if (stream == vehicle.streams.end() || !stream->is_declared())
       table.fail("inputs", "there is no stream named " + toml_string(name));
     const auto id = static_cast<StreamId>(stream - vehicle.streams.begin());
-    if (std::ranges::count(inputs, id) != 0) table.fail("inputs", toml_string(name) + " is among the inputs twice");
+    if (std::ranges::count(inputs, id) != 0)
+      table.fail("inputs", toml_string(name) + " is among the inputs twice");
     inputs.push_back(id);
   }
   if (inputs.empty()) table.fail("inputs", "a state needs at least one input");
@@ -42,7 +43,8 @@ std::vector<StreamId> read_inputs(const Vehicle& vehicle, const TomlTable& table
 Nanos part_gap_for(const Vehicle& vehicle, int bytes, double share) {
   const Seconds on_bus{vehicle.framing.mean_message_bits(bytes) / vehicle.bitrate};
   const Seconds in_adapter = vehicle.framing.frames_for(bytes) * vehicle.hardware.reaction;
-  const Seconds gap = (vehicle.hardware.is_stock() ? std::max(on_bus, (on_bus + in_adapter) / 2) : on_bus) / share;
+  const Seconds gap =
+      (vehicle.hardware.is_stock() ? std::max(on_bus, (on_bus + in_adapter) / 2) : on_bus) / share;
   return std::chrono::ceil<std::chrono::microseconds>(gap);
 }
 
@@ -52,12 +54,13 @@ Nanos part_gap(const Vehicle& vehicle, const State& state, const TomlTable& tabl
   if (!state.transfer) {
     const double left = 0.85 - 1.2 * vehicle.application_load();
     const double share = std::clamp(left / 3, 0.04, 0.15) / static_cast<double>(vehicle.states.size() + 1);
-    return std::max<Nanos>(part_gap_for(vehicle, bytes, share),
-                           std::chrono::ceil<std::chrono::microseconds>(kShortestUsualTransfer / state.parts()));
+    return std::max<Nanos>(part_gap_for(vehicle, bytes, share), std::chrono::ceil<std::chrono::microseconds>(
+                                                                    kShortestUsualTransfer / state.parts()));
   }
   if (const Nanos least = state.parts() * part_gap_for(vehicle, bytes, 0.5); *state.transfer < least) {
-    table.fail("transfer_ms", fmt::format("transfer_ms must be at least {}, or the checkpoints take over half of the bus",
-                                          toml_time(least, 1ms)));
+    table.fail("transfer_ms",
+               fmt::format("transfer_ms must be at least {}, or the checkpoints take over half of the bus",
+                           toml_time(least, 1ms)));
   }
   return std::chrono::floor<std::chrono::microseconds>(*state.transfer / state.parts());
 }
@@ -65,20 +68,22 @@ Nanos part_gap(const Vehicle& vehicle, const State& state, const TomlTable& tabl
 std::vector<Stream> streams_of(const Vehicle& vehicle, const State& state, const TomlTable& table) {
   const Nanos gap = part_gap(vehicle, state, table);
   const std::array<Nanos, State::kMessages> gaps{kMarkGap, gap, std::max(kMarkGap, state.parts() * gap)};
-  const std::array<int, State::kMessages> sizes{1, State::kPartLabelBytes + state.part_payload(), State::kReceiptBytes};
+  const std::array<int, State::kMessages> sizes{1, State::kPartLabelBytes + state.part_payload(),
+                                                State::kReceiptBytes};
   std::vector<Stream> streams;
   for_each_node(state.replicas, [&](NodeId node) {
     for (int message = 0; message < State::kMessages; ++message) {
-      streams.push_back({.name = fmt::format("{}.{}@{}", state.name, kMessageNames[message], vehicle.nodes[node].name),
-                         .sender = node,
-                         .class_index = class_named(vehicle, table),
-                         .bytes = sizes[message],
-                         .period = gaps[message],
-                         .offset = {},
-                         .min_gap = gaps[message],
-                         .retired = vehicle.nodes[node].retired,
-                         .is_state = true,
-                         .origin = table.origin()});
+      streams.push_back(
+          {.name = fmt::format("{}.{}@{}", state.name, kMessageNames[message], vehicle.nodes[node].name),
+           .sender = node,
+           .class_index = class_named(vehicle, table),
+           .bytes = sizes[message],
+           .period = gaps[message],
+           .offset = {},
+           .min_gap = gaps[message],
+           .retired = vehicle.nodes[node].retired,
+           .is_state = true,
+           .origin = table.origin()});
     }
   });
   return streams;
@@ -87,17 +92,20 @@ std::vector<Stream> streams_of(const Vehicle& vehicle, const State& state, const
 // Returns the first.
 StreamId place_streams(Vehicle& vehicle, const std::vector<Stream>& own, const TomlTable& table) {
   std::vector<Stream>& all = vehicle.streams;
-  const std::size_t first = std::ranges::find_first_of(all, own, {}, &Stream::name, &Stream::name) - all.begin();
+  const std::size_t first =
+      std::ranges::find_first_of(all, own, {}, &Stream::name, &Stream::name) - all.begin();
   if (first == all.size()) all.insert(all.end(), own.begin(), own.end());
   if (all.size() > kMaxStreams)
-    table.fail("replicas", fmt::format("with three for each replica, there are more than {} streams", kMaxStreams));
+    table.fail("replicas",
+               fmt::format("with three for each replica, there are more than {} streams", kMaxStreams));
   for (std::size_t place = 0; place < own.size(); ++place) {
     const Stream& wanted = own[place];
     checked_name(table, "name", wanted.name);
     const std::size_t id = std::ranges::find(all, wanted.name, &Stream::name) - all.begin();
     // A resume can have put the nodes in another order.
-    if (id >= std::min(all.size(), first + own.size()) || (id - first) % State::kMessages != place % State::kMessages ||
-        !all[id].is_state || all[id].sender != wanted.sender || all[id].bytes != wanted.bytes)
+    if (id >= std::min(all.size(), first + own.size()) ||
+        (id - first) % State::kMessages != place % State::kMessages || !all[id].is_state ||
+        all[id].sender != wanted.sender || all[id].bytes != wanted.bytes)
       table.fail("name", "this state needs the name of the stream " + toml_string(all[first].name));
   }
   return static_cast<StreamId>(first);
@@ -106,7 +114,8 @@ StreamId place_streams(Vehicle& vehicle, const std::vector<Stream>& own, const T
 }  // namespace
 
 void add_state(Vehicle& vehicle, const TomlTable& table) {
-  table.allow_only({"name", "replicas", "bytes", "inputs", "class", "every_ms", "patience_ms", "transfer_ms"});
+  table.allow_only(
+      {"name", "replicas", "bytes", "inputs", "class", "every_ms", "patience_ms", "transfer_ms"});
   table.require({"name", "replicas", "bytes", "inputs", "class"});
   State state{.name = checked_name(table, "name", *table.text("name")),
               .replicas = read_replicas(vehicle, table),
@@ -120,7 +129,8 @@ void add_state(Vehicle& vehicle, const TomlTable& table) {
   const Nanos transfer = state.parts() * vehicle.streams[state.first_stream + State::kPart].period;
   state.every = table.long_time("every_ms", 1ms, 1ms).value_or(std::max<Nanos>(1s, 2 * transfer));
   if (const std::size_t backlog = vehicle.backlog_bytes(state); backlog > kLargestBacklog) {
-    table.fail("inputs", fmt::format("the inputs that can come during a checkpoint need {} MiB, and the limit is {}; shorten transfer_ms",
+    table.fail("inputs", fmt::format("the inputs that can come during a checkpoint need {} MiB, and the "
+                                     "limit is {}; shorten transfer_ms",
                                      backlog >> 20, kLargestBacklog >> 20));
   }
   vehicle.states.push_back(std::move(state));
@@ -134,7 +144,8 @@ std::string to_toml(const State& state, const Vehicle& vehicle) {
   std::string out = fmt::format(
       "\n[[state]]\nname = {}\nreplicas = {}\nbytes = {}\ninputs = {}\nclass = {}\nevery_ms = {}\n",
       toml_string(state.name), toml_list(replicas), state.bytes, toml_list(inputs),
-      toml_string(vehicle.classes[vehicle.streams[state.first_stream].class_index].name), toml_time(state.every, 1ms));
+      toml_string(vehicle.classes[vehicle.streams[state.first_stream].class_index].name),
+      toml_time(state.every, 1ms));
   if (state.patience) out += fmt::format("patience_ms = {}\n", toml_time(*state.patience, 1ms));
   if (state.transfer) out += fmt::format("transfer_ms = {}\n", toml_time(*state.transfer, 1ms));
   return out;

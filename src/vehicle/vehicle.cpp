@@ -110,7 +110,8 @@ const Text& Vehicle::sender_name(StreamId stream) const {
 }
 
 const State* Vehicle::state_of_parts(StreamId stream) const {
-  const auto found = std::ranges::find_if(states, [&](const State& one) { return one.is(State::kPart, stream); });
+  const auto found =
+      std::ranges::find_if(states, [&](const State& one) { return one.is(State::kPart, stream); });
   return found != states.end() ? &*found : nullptr;
 }
 

@@ -54,13 +54,15 @@ void States::take(const State& state, const record::Holding& line) {
 void States::pass_to(const State& state, const record::Holding& line, Position end) {
   Replication& seen = states_[state.first_stream];
   Contents& contents = seen.replicas[line.node].contents;
-  for (auto input = seen.inputs.lower_bound(contents.end); input != seen.inputs.end() && input->first < end; ++input) {
+  for (auto input = seen.inputs.lower_bound(contents.end); input != seen.inputs.end() && input->first < end;
+       ++input) {
     if (contents.lacking.size() < kPassedOverKept) contents.lacking.push_back(input->first);
     seen.passed_over.insert(*input);
     if (!contains(figures(state).in_step, line.node)) continue;
     context_->breach(Promise::agreement, "state-skips-input", line.at, [&] {
-      return CheckContext::Description{fmt::format("{} was in step, and did not apply the input at position {} to {}",
-                                                   context_->name(line.node), input->first, state.name)};
+      return CheckContext::Description{
+          fmt::format("{} was in step, and did not apply the input at position {} to {}",
+                      context_->name(line.node), input->first, state.name)};
     });
   }
   keep_newest(seen.passed_over, 2 * kPassedOverKept);
@@ -73,10 +75,12 @@ void States::on_applied(const State& state, const record::Holding& line) {
   const std::uint64_t count = line.sum.weighted;
   const bool is_countable = count > 1 && line.first >= seen.known_from;
   if (line.first < contents.end ||
-      (is_countable && std::cmp_not_equal(count, std::distance(seen.inputs.lower_bound(line.first), seen.inputs.lower_bound(line.end))))) {
+      (is_countable && std::cmp_not_equal(count, std::distance(seen.inputs.lower_bound(line.first),
+                                                               seen.inputs.lower_bound(line.end))))) {
     context_->breach(Promise::order, "state-order", line.at, [&] {
-      return CheckContext::Description{fmt::format("{} did not apply the inputs of {} once each and in order, from position {}",
-                                                   context_->name(line.node), state.name, line.first)};
+      return CheckContext::Description{
+          fmt::format("{} did not apply the inputs of {} once each and in order, from position {}",
+                      context_->name(line.node), state.name, line.first)};
     });
   }
   pass_to(state, line, line.first);
@@ -110,8 +114,9 @@ void States::on_in_step(const State& state, const record::Holding& line) {
     const auto input = seen.passed_over.find(position);
     if (input == seen.passed_over.end() || !input->second) continue;
     context_->breach(Promise::durability, "state-lacks-input", line.at, [&] {
-      return CheckContext::Description{fmt::format("{} came into step, and its {} lacks the accepted input at position {}",
-                                                   context_->name(line.node), state.name, position)};
+      return CheckContext::Description{
+          fmt::format("{} came into step, and its {} lacks the accepted input at position {}",
+                      context_->name(line.node), state.name, position)};
     });
   }
   keep_newest(seen.forgone, kPassedOverKept);
@@ -135,11 +140,13 @@ void States::on_in_step(const State& state, const record::Holding& line) {
 void States::on_accept(const State& state, const record::Event& accept) {
   Replication& seen = states_[state.first_stream];
   if (accept.position >= seen.known_from) seen.inputs[accept.position] = true;
-  if (const auto input = seen.passed_over.find(accept.position); input != seen.passed_over.end()) input->second = true;
+  if (const auto input = seen.passed_over.find(accept.position); input != seen.passed_over.end())
+    input->second = true;
   if (!seen.forgone.contains(accept.position)) return;
   context_->breach(Promise::durability, "state-lacks-input", accept.at, [&] {
     return CheckContext::Description{
-        fmt::format("an input was accepted that {} had come into step without", state.name), context_->line(accept)};
+        fmt::format("an input was accepted that {} had come into step without", state.name),
+        context_->line(accept)};
   });
 }
 
@@ -166,7 +173,8 @@ void States::on_delivery(const record::Delivery& delivery) {
         seen.inputs.try_emplace(seen.inputs.end(), position, false);
       ++position;
       if (!entry.is_view()) continue;
-      if ((std::exchange(seen.members, entry.members()) & state.replicas & ~entry.members()) != 0) stop_timing(state);
+      if ((std::exchange(seen.members, entry.members()) & state.replicas & ~entry.members()) != 0)
+        stop_timing(state);
       for_each_node(delivery.nodes & state.replicas, [&](NodeId node) {
         Replica& replica = seen.replicas[node];
         if (replica.joined_at || context_->situation.has_just_crashed(node)) return;
@@ -217,7 +225,8 @@ void States::time_joins(const State& state, Nanos now) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   for (auto& [node, replica] : states_[state.first_stream].replicas) {
     if (!replica.is_timed) continue;
-    replica.is_timed = context_->timely(state.first_stream, std::max(*replica.joined_at, now - kLookBack), now);
+    replica.is_timed =
+        context_->timely(state.first_stream, std::max(*replica.joined_at, now - kLookBack), now);
     if (replica.is_timed && now > *replica.joined_at + vehicle.join_time(state)) {
       replica.is_timed = false;
       replica.is_overdue = true;
@@ -227,8 +236,9 @@ void States::time_joins(const State& state, Nanos now) {
 
 void States::report_slow(const State& state, NodeId node) {
   context_->breach(Promise::recovery, "state-join-slow", context_->situation.now(), [&] {
-    return CheckContext::Description{fmt::format("{} was not in step with {} within {} of joining", context_->name(node),
-                                                 state.name, millis(context_->vehicle.join_time(state)))};
+    return CheckContext::Description{fmt::format("{} was not in step with {} within {} of joining",
+                                                 context_->name(node), state.name,
+                                                 millis(context_->vehicle.join_time(state)))};
   });
 }
 

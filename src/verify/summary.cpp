@@ -182,12 +182,15 @@ std::string states_text(const vehicle::Vehicle& vehicle, const Verdict& verdict)
   for (const vehicle::State& state : vehicle.states) {
     if (!verdict.states.contains(state.first_stream)) continue;
     const Replications seen = replications_of(state, verdict);
-    text += fmt::format("  state     {}: {} checkpoints, and {} of {} replicas in step at the end\n", state.name,
-                        seen.checkpoints, std::popcount(seen.in_step), std::popcount(state.replicas));
+    text +=
+        fmt::format("  state     {}: {} checkpoints, and {} of {} replicas in step at the end\n", state.name,
+                    seen.checkpoints, std::popcount(seen.in_step), std::popcount(state.replicas));
     if (seen.joins_judged != 0)
-      text += fmt::format("            {} joins met no further fault, and the slowest took {}\n", seen.joins_judged, millis(seen.slowest_join));
+      text += fmt::format("            {} joins met no further fault, and the slowest took {}\n",
+                          seen.joins_judged, millis(seen.slowest_join));
     if (seen.rebuilds != 0)
-      text += fmt::format("            {} rebuilds from the log, and the slowest took {}\n", seen.rebuilds, millis(seen.slowest_rebuild));
+      text += fmt::format("            {} rebuilds from the log, and the slowest took {}\n", seen.rebuilds,
+                          millis(seen.slowest_rebuild));
     if (seen.doubts != 0) text += fmt::format("            on_doubt was called {} times\n", seen.doubts);
   }
   return text;

@@ -115,11 +115,11 @@ struct Crossings {
 
 // Of a [[state]].
 struct Replications {
-  std::uint64_t checkpoints = 0;  // that were begun
-  std::uint64_t joins = 0;        // of replicas that came into step while another was
+  std::uint64_t checkpoints = 0;   // that were begun
+  std::uint64_t joins = 0;         // of replicas that came into step while another was
   std::uint64_t joins_judged = 0;  // those that no further fault met
-  Nanos slowest_join{};           // of those, from the joining view
-  std::uint64_t rebuilds = 0;     // times that one came into step while none was
+  Nanos slowest_join{};            // of those, from the joining view
+  std::uint64_t rebuilds = 0;      // times that one came into step while none was
   Nanos slowest_rebuild{};
   std::uint64_t doubts = 0;
   NodeSet in_step = 0;  // at the end
@@ -145,7 +145,7 @@ struct Verdict {
   std::vector<StreamLatency> streams;
   std::map<StreamId, Crossings> crossings;
   std::map<StreamId, Replications> states;  // by their first streams
-  std::vector<ChainLatency> chains;   // none under a published protocol
+  std::vector<ChainLatency> chains;         // none under a published protocol
   std::vector<TimedMessage> watched;  // those that the checker was asked to time, if they were delivered
   Nanos max_removal{};                // of a failed node or a babbler
   Nanos max_removal_paused{};         // how much of that was in an outage or without a quorum
@@ -201,8 +201,8 @@ struct Verdict {
   }
   [[nodiscard]] bool failed() const { return violations() != 0 || !program_failures.empty(); }
 
-  KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, states, chains,
-                       max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
+  KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, states,
+                       chains, max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
                        max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
                        resumed, unrecorded, dropped_unread, refills, had_disks, uncompared,
                        fetched_uncompared, plans_refused, load, finished, end, program_failures);

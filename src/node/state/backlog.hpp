@@ -26,7 +26,8 @@ class Backlog {
       full_at_ = std::min(full_at_, position);
       return;
     }
-    const Head head{std::bit_cast<can::Bytes>(position), input.stream, static_cast<std::uint16_t>(bytes.size())};
+    const Head head{std::bit_cast<can::Bytes>(position), input.stream,
+                    static_cast<std::uint16_t>(bytes.size())};
     std::memcpy(&room_[used_], &head, kBytesEach);
     std::ranges::copy(bytes, room_.data() + used_ + kBytesEach);
     used_ += kBytesEach + bytes.size();

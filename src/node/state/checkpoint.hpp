@@ -42,7 +42,8 @@ inline Position retention_floor(std::span<const vehicle::State> states, protocol
   Position least = kNowhere;
   for (const vehicle::State& state : states) {
     Position floor = 0;
-    for_each_receipt(state, disk, [&](Position /*position*/, Receipt one) { floor = std::max(floor, one.floor); });
+    for_each_receipt(state, disk,
+                     [&](Position /*position*/, Receipt one) { floor = std::max(floor, one.floor); });
     least = std::min(least, floor);
   }
   return least;

@@ -40,7 +40,9 @@ class StateReport final : public StateWitness {
   static std::uint64_t digest_of(const Image& image) { return digest_of_state(std::as_bytes(image.bytes())); }
   void flush() {
     if (count_ == 0) return;
-    tell_({.first = applied_.first, .end = applied_.end, .kind = state_applied,
+    tell_({.first = applied_.first,
+           .end = applied_.end,
+           .kind = state_applied,
            .sum = {state_.first_stream, std::exchange(count_, 0)}});
   }
   void tell(record::Holding::Kind kind, Position position = 0, std::uint64_t value = 0) {
@@ -60,7 +62,8 @@ struct OwnReplicas {
   OwnReplicas(const vehicle::Vehicle& vehicle, NodeId node, protocol::Store* disk) {
     for (const vehicle::State& state : vehicle.states) {
       if (contains(state.replicas, node))
-        pointers.push_back(&replicas.emplace_back(vehicle, state, disk, memory.emplace_back(Replica::memory_for(vehicle, state))));
+        pointers.push_back(&replicas.emplace_back(vehicle, state, disk,
+                                                  memory.emplace_back(Replica::memory_for(vehicle, state))));
     }
   }
 
@@ -71,7 +74,8 @@ struct OwnReplicas {
 
 class HostedReplicas final : OwnReplicas, public Replicas {
  public:
-  HostedReplicas(const vehicle::Vehicle& vehicle, NodeId node, protocol::Store* disk, Application& own, TellHolding tell)
+  HostedReplicas(const vehicle::Vehicle& vehicle, NodeId node, protocol::Store* disk, Application& own,
+                 TellHolding tell)
       : OwnReplicas(vehicle, node, disk), Replicas(pointers, own), tell_(std::move(tell)) {}
 
  private:
@@ -80,8 +84,9 @@ class HostedReplicas final : OwnReplicas, public Replicas {
     for (Replica& replica : replicas) {
       Machine* const own = machine(replica.state().name);
       if (own == nullptr) {
-        throw std::runtime_error(fmt::format("{} is a replica of the state {}, but its program does not keep that",
-                                             host.vehicle().nodes[host.self()].name, replica.state().name));
+        throw std::runtime_error(
+            fmt::format("{} is a replica of the state {}, but its program does not keep that",
+                        host.vehicle().nodes[host.self()].name, replica.state().name));
       }
       replica.attach(*own, tell_ ? &reports_.emplace_back(replica.state(), tell_) : nullptr);
     }

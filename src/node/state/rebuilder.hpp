@@ -1,8 +1,9 @@
-// Rebuilds a state from the log, when no replica has it: the last checkpoint, and the inputs since. Freestanding.
+// Rebuilds a state from the log, when no replica has it: the last checkpoint, and the inputs since.
+// Freestanding.
 //
 // Any entry of any disk is agreed, so it can be applied. A position that has no entry is passed only once a
-// final replay has shown that nothing there is or will be accepted. Until then the rebuilder is *blocked*, and
-// only `patience_ms` lets it go on. A computer reads its own disk, and asks the others only for the gaps.
+// final replay has shown that nothing there is or will be accepted. Until then the rebuilder is *blocked*,
+// and only `patience_ms` lets it go on. A computer reads its own disk, and asks the others only for the gaps.
 #pragma once
 
 #include "node/state/keeper.hpp"
@@ -30,7 +31,8 @@ class Rebuilder {
   Rebuilder(Keeper& keeper, protocol::Store* disk, std::span<std::uint8_t> room)
       : keeper_(keeper), state_(keeper.state()), disk_(disk), gathered_(room) {
     for (const StreamId input : state_.inputs)
-      longest_window_ = std::min<Position>(longest_window_, room.size() / (Backlog::kBytesEach + keeper.vehicle().streams[input].bytes));
+      longest_window_ = std::min<Position>(
+          longest_window_, room.size() / (Backlog::kBytesEach + keeper.vehicle().streams[input].bytes));
   }
 
   // The state or the image is about to be used for something else.
@@ -108,7 +110,7 @@ class Rebuilder {
   Position next_ = 0;    // it has read all before this
   Position newest_ = 0;  // the checkpoint of any receipt, or 0
   Position receipt_at_ = 0;
-  Position lost_ = 0;    // one that had a receipt, and yet is not whole in the log
+  Position lost_ = 0;  // one that had a receipt, and yet is not whole in the log
   Position doubt_ = kNowhere;
   bool in_hole_ = false;  // the last window had no entry
 
@@ -136,7 +138,9 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
     phase_ = Phase::locating;
     doubt_ = lost_ != 0 ? lost_ : kNowhere;
   }
-  const Position begun = phase_ == Phase::locating ? 0 : phase_ == Phase::seeking ? keeper_.image().mark() : next_;
+  const Position begun = phase_ == Phase::locating  ? 0
+                         : phase_ == Phase::seeking ? keeper_.image().mark()
+                                                    : next_;
   if (newest_ > begun) start_at(newest_);
   if (phase_ == Phase::locating && own_from(0).first == 0) start_at(0);
   const bool defers = outlook.now < outlook.defers_until;
@@ -229,7 +233,8 @@ inline bool Rebuilder::read_own_disk(Position end) {
 
 // No fetch can be called off, so each is short. But a hole between eras has millions of positions.
 inline Range Rebuilder::next_window(Position end) const {
-  return {next_, std::min({in_hole_ ? end : next_ + std::min(window_, longest_window_), end, own_from(next_ + 1).first})};
+  return {next_, std::min({in_hole_ ? end : next_ + std::min(window_, longest_window_), end,
+                           own_from(next_ + 1).first})};
 }
 
 inline void Rebuilder::on_fetched(Position position, const Entry& entry) {
@@ -242,8 +247,10 @@ inline void Rebuilder::on_fetched(Position position, const Entry& entry) {
 
 inline bool Rebuilder::is_out_of_patience(const Outlook& outlook) const {
   if (!state_.patience || !outlook.is_eldest || blocked_since_ == kNever) return false;
-  const Nanos least = outlook.all_computers ? kRejoinsToSettle * keeper_.vehicle().hardware.rejoin_time() : Nanos{0};
-  return outlook.now >= blocked_since_ + *state_.patience && outlook.now >= std::max(blocked_since_, computers_since_) + least;
+  const Nanos least =
+      outlook.all_computers ? kRejoinsToSettle * keeper_.vehicle().hardware.rejoin_time() : Nanos{0};
+  return outlook.now >= blocked_since_ + *state_.patience &&
+         outlook.now >= std::max(blocked_since_, computers_since_) + least;
 }
 
 inline void Rebuilder::on_fetch_done(const Outlook& outlook) {

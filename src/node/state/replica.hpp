@@ -108,9 +108,11 @@ inline void Replica::start(Host& host) {
   me_ = only(host.self());
   const vehicle::Vehicle& vehicle = keeper_.vehicle();
   for (StreamId id = state_.first_stream; state_.has_stream(id); ++id) {
-    if (vehicle.streams[id].sender == host.self()) outlets_[state_.message_of(id)] = {id, vehicle.paced_gap(id)};
+    if (vehicle.streams[id].sender == host.self())
+      outlets_[state_.message_of(id)] = {id, vehicle.paced_gap(id)};
   }
-  for (NodeId id = 0; id < vehicle.nodes.size(); ++id) computers_ |= vehicle.nodes[id].is_computer() ? only(id) : 0;
+  for (NodeId id = 0; id < vehicle.nodes.size(); ++id)
+    computers_ |= vehicle.nodes[id].is_computer() ? only(id) : 0;
   const Nanos deadline = vehicle.deadline(vehicle.streams[state_.first_stream]);
   silence_ = std::max(outlets_[kMark].gap, outlets_[kPart].gap) + deadline + vehicle.bound.removal;
   window_ = deadline / outlets_[kPart].gap + 2;
@@ -230,8 +232,13 @@ inline void Replica::on_refuse(StreamId stream) {
 inline Rebuilder::Outlook Replica::outlook() const {
   constexpr int kRejoinsToDefer = 10;
   const bool another_has_disk = (state_.replicas & computers_ & members_ & ~me_) != 0;
-  return {host_->own_time(), end_, held_from_, members_ != 0 && elders_ == 0, (computers_ & ~members_) == 0,
-          another_has_disk ? joined_at_ + kRejoinsToDefer * keeper_.vehicle().hardware.rejoin_time() : kLongAgo};
+  return {
+      host_->own_time(),
+      end_,
+      held_from_,
+      members_ != 0 && elders_ == 0,
+      (computers_ & ~members_) == 0,
+      another_has_disk ? joined_at_ + kRejoinsToDefer * keeper_.vehicle().hardware.rejoin_time() : kLongAgo};
 }
 
 inline Nanos Replica::work() {

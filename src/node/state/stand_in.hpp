@@ -1,5 +1,5 @@
-// The state of a replica that names no program. It has the declared size, and depends on every input and their
-// order.
+// The state of a replica that names no program. It has the declared size, and depends on every input and
+// their order.
 #pragma once
 
 #include <vector>
@@ -19,7 +19,8 @@ class StandInMachine final : public Machine {
   void apply(Position position, const Entry& input, std::string_view /*stream*/) override {
     const auto head = std::span(state_).first(std::min<std::size_t>(state_.size(), sizeof(std::uint64_t)));
     const auto hash = vehicle::Random(std::bit_cast<std::uint64_t>(can::first_eight(head)),
-                                      std::bit_cast<std::uint64_t>(input.data), position).next();
+                                      std::bit_cast<std::uint64_t>(input.data), position)
+                          .next();
     state_[hash % state_.size()] += static_cast<std::uint8_t>(hash >> 56);
     std::copy_n(std::bit_cast<can::Bytes>(hash).begin(), head.size(), head.begin());
   }

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Adds up all the litres of coolant.dbc in the log, the same on every node that runs it."""
+"""Adds up all the litres of coolant.dbc with `replay` alone, the same on every node that runs it."""
 
 from collections import deque
 

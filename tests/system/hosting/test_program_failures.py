@@ -175,7 +175,7 @@ def test_the_signals_page_finds_its_planted_bug_and_blames_no_sound_program(
 def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
     kestrel, run_breaking, root, environment, tmp_path
 ):
-    program = f'program = ["{root / "examples/signals/meter.py"}"]'
+    program = f'program = ["{root / "tests/system/hosting/replaying_meter.py"}"]'
     vehicle = kestrel("import", root / "examples/signals/coolant.dbc").stdout
     (tmp_path / "v.toml").write_text(
         re.sub(r'^name = "(Valve|computer-1)"', rf"\g<0>\n{program}", vehicle, flags=re.M)
@@ -200,7 +200,7 @@ def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
 def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
     kestrel, run_breaking, root, environment, tmp_path
 ):
-    source = (root / "examples/signals/meter.py").read_text()
+    source = (root / "tests/system/hosting/replaying_meter.py").read_text()
     telling = source.replace("self.node.check_state(", "print(self.litres); self.node.check_state(")
     telling = telling.replace("self.provisional = True", "self.provisional = True; print('provisional')")
     (tmp_path / "meter.py").write_text(telling)

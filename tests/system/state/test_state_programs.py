@@ -1,0 +1,132 @@
+"""The programs of docs/state.md, and what is said to one that is wrong."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from c_programs import compile_c, flags_for
+from runs import json_lines, summary_of
+
+
+def blocks(root, language):
+    return re.findall(rf"```{language}\n(.*?)```", (root / "docs/state.md").read_text(), re.S)
+
+
+@pytest.fixture
+def example(root, tmp_path):
+    shutil.copytree(root / "examples/state", tmp_path, dirs_exist_ok=True)
+    return tmp_path
+
+
+@pytest.fixture
+def fly(kestrel, example, environment):
+    def run(status=0):
+        files = example / "vehicle.toml", example / "faults.toml"
+        kestrel("run", *files, "--out", example / "run", env=environment, status=status)
+        return summary_of(example / "run")
+
+    return run
+
+
+def edit(file, old, new):
+    assert old in file.read_text()
+    file.write_text(file.read_text().replace(old, new))
+
+
+@pytest.mark.parametrize("language", ["example", "python", "cpp", "c"])
+def test_each_language_has_the_totals_of_the_log(kestrel, root, binary, example, fly, language):
+    source = example / f"source.{language}"
+    if language != "example":
+        source.write_text(blocks(root, language)[0])
+    if language == "python":
+        (example / "totals.py").write_text("#!/usr/bin/python3\n" + source.read_text())
+    elif language == "c":
+        compile_c(binary, source, example / "totals.py")
+    elif language == "cpp":
+        subprocess.run(
+            ["c++", "-std=c++20", source, "-o", example / "totals.py", *flags_for(binary)], check=True
+        )
+    (state,) = fly()["states"]
+
+    assert (state["joins_judged"], state["rebuilds"], state["in_step"]) == (1, 1, ["fc-a", "fc-b", "fc-c"])
+    log = json_lines(kestrel("log", example / "run").stdout)
+    for node, lives in {"fc-a": 2, "fc-b": 3, "fc-c": 2}.items():
+        told = re.findall(
+            r"at (\d+): (\d+) commands, with a sum of (\d+)", (example / f"run/logs/{node}.log").read_text()
+        )
+        assert len(told) >= (lives if language in ("example", "python") else 1)
+        for position, commands, total in (map(int, line) for line in told):
+            data = [
+                line["data"]
+                for line in log
+                if line.get("stream") == "radio.command" and line["pos"] <= position
+            ]
+            assert (commands, total) == (len(data), sum(int(one[:2], 16) for one in data))
+        assert commands > 100
+
+
+@pytest.mark.parametrize(
+    "file, old, new, words",
+    [
+        ("totals.py", "self.sum += ", "self.sum += id(self) + ", '"obc" at position'),
+        (
+            "totals.py",
+            '"obc"',
+            '"other"',
+            "is a replica of the state obc, but its program does not keep that",
+        ),
+        ("vehicle.toml", "bytes = 64", "bytes = 8", "needs more than the `bytes` of its [[state]]"),
+    ],
+)
+def test_a_programs_mistake_is_named(example, fly, file, old, new, words):
+    edit(example / file, old, new)
+    assert any(words in failure["text"] for failure in fly(status=1)["program_failures"])
+
+
+def test_a_program_sees_no_checkpoint_and_can_fetch_during_a_rebuild(example, fly):
+    edit(
+        example / "totals.py",
+        "class Computer(kestrel.Replicated[Totals]):\n",
+        """class Computer(kestrel.Replicated[Totals]):
+    fetching = False
+
+    def on_deliver(self, message):
+        self.on_fetched(message)
+        self.node.check(self.node.streams == [], "it is offered a state's streams")
+        self.node.check(self.node.replay(0, 40) != self.fetching, "only one fetch may be under way")
+        self.fetching = True
+
+    def on_fetched(self, entry):
+        self.node.check(getattr(entry, "stream", "radio.command") == "radio.command", "a checkpoint")
+
+    def on_fetch_done(self):
+        self.node.check(self.fetching, "it is told of a fetch that is not its own")
+        self.fetching = False
+
+""",
+    )
+    edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
+    assert fly()["states"][0]["in_step"] == ["fc-a", "fc-b", "fc-c"]
+
+
+def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root, example, monkeypatch):
+    monkeypatch.syspath_prepend(root / "port")
+    from measure import COMPILE, HEAP_OR_EXCEPTIONS
+
+    program, firmware = blocks(root, "cpp")
+    (example / "plan.hpp").write_text(kestrel("plan", example / "vehicle.toml").stdout)
+    (example / "tables.hpp").write_text(kestrel("plan", example / "vehicle.toml", "--vehicle").stdout)
+    headers = "firmware/runner.hpp", "protocol/core/computer.hpp", "plan.hpp", "tables.hpp"
+    (example / "firmware.cpp").write_text(
+        "".join(f'#include "{header}"\n' for header in headers)
+        + "void operator delete(void*, std::size_t) noexcept { __builtin_trap(); }\n"
+        + re.sub(r".*(printf|main|cinttypes|cstdio).*", "", program)
+        + f"using namespace kestrel;\n{firmware}"
+    )
+    includes = "-I.", "-I", root / "src", "-I", root / "src/api"
+    subprocess.run([*COMPILE, "-fno-lto", *includes, "-c", "firmware.cpp"], cwd=example, check=True)
+    symbols = subprocess.check_output(["arm-none-eabi-nm", example / "firmware.o"], text=True)
+    assert "Replicas10on_entries" in symbols
+    assert not re.search(r" U \w*kestrel7vehicle", symbols)
+    assert re.findall(HEAP_OR_EXCEPTIONS + "|__throw", symbols) == []
