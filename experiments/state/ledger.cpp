@@ -26,7 +26,7 @@ struct Ledger {
 
   void apply(Position position, const Entry& input, std::string_view stream) {
     std::string hex;
-    std::uint64_t hash = mix(words[0] + 1, position);
+    std::uint64_t hash = mix(mix(words[0], 0x243F6A8885A308D3), position);
     for (const std::uint8_t byte : input.bytes()) {
       hex += {"0123456789abcdef"[byte >> 4], "0123456789abcdef"[byte & 15]};
       hash = mix(hash, byte);

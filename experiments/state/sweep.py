@@ -99,7 +99,8 @@ def fly(options: argparse.Namespace, seed: int) -> dict[str, Any]:
         "relentless": relentless,
         "duration_s": duration_s,
         "restarts": summary["group_restarts"],
-        "computers_at_end": set(shape["computers"]) <= set(views[-1]["members"]) if views else False,
+        "computers_at_end": bool(views) and set(shape["computers"]) <= set(views[-1]["members"]),
+        "calm_s": duration_s - views[-1]["t"] / 1e6 if views else 0,
         "checks": checks + [one["text"] for one in summary["program_failures"]],
     }
     if not (found["wrong"] or result["checks"] or (found["owed_at_end"] and result["computers_at_end"])):
@@ -114,7 +115,11 @@ def sum_up(results: list[dict[str, Any]]) -> None:
         if result.get("error") or result["wrong"] or result["checks"]:
             print(result["seed"], result.get("error") or (result["wrong"], result["checks"]))
     results = [result for result in results if "error" not in result]
-    stuck = [one["seed"] for one in results if one["owed_at_end"] and one["computers_at_end"]]
+    stuck = [
+        (one["seed"], round(one["calm_s"], 1))
+        for one in results
+        if one["owed_at_end"] and one["computers_at_end"]
+    ]
     print(len(results), "runs,", sum(one["relentless"] for one in results), "relentless")
     print(
         "runs:", dict(Counter(one["bus"] for one in results)), dict(Counter(one["bytes"] for one in results))
@@ -125,7 +130,7 @@ def sum_up(results: list[dict[str, Any]]) -> None:
         print(key[:-3] + ":", sum(len(one[key]) for one in results))
     print("runs with a wrong, missing or late state:", sum(bool(one["wrong"]) for one in results))
     print("every member replica in step at the end:", sum(not one["owed_at_end"] for one in results))
-    print("not so, with every computer a member:", stuck)
+    print("not so, with every computer a member (seed, seconds since the last view):", stuck)
 
 
 if __name__ == "__main__":

@@ -70,6 +70,7 @@ class Keeper {
   }
 
   [[nodiscard]] bool in_step() const { return machine_.target->is_in_step(); }
+  [[nodiscard]] bool has_witness() const { return witness_ != nullptr; }
   [[nodiscard]] Image& image() { return image_; }
   [[nodiscard]] const vehicle::State& state() const { return state_; }
   [[nodiscard]] const vehicle::Vehicle& vehicle() const { return vehicle_; }

@@ -192,7 +192,8 @@ inline void Replica::on_last_part(Position position) {
     receipt_ = {keeper_.image().mark(), receipted_};
   }
   if (!has_state_ || keeper_.image().differs()) {
-    host_->check(!keeper_.in_step() || is_seed_, "its replicated state differs from another replica's");
+    if (!keeper_.has_witness())  // the simulator has compared them already
+      host_->check(!keeper_.in_step() || is_seed_, "its replicated state differs from another replica's");
     keeper_.leave_step();
     has_state_ = !backlog_.overflowed();
     if (has_state_) {
