@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "adversary/commands.hpp"
+
 namespace kestrel::adversary {
 namespace {
 
@@ -46,9 +48,11 @@ std::string first_beaten(const vehicle::Vehicle& vehicle, const verify::Verdict&
 Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget,
                 const analysis::Analysis* bounds) {
   Tape tape;
+  vehicle::Scenario faults_alone = job.scenario;
+  job.scenario = with_commands(std::move(job.scenario), job.vehicle);
   const verify::Verdict verdict = sim::run_in_memory(
       job, {.observers = {&tape}, .make_application = {}, .deployment = &deployment, .invariants = false});
-  Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
+  Trial trial{.scenario = std::move(faults_alone), .attempts = std::move(tape.attempts)};
   trial.power_on = -std::chrono::microseconds(verdict.end.counters.at("boot_us"));
   // A record has no times before the first view, and gives 0 for what was injected at power-on.
   const auto at_power_on =

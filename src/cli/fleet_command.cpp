@@ -33,6 +33,7 @@ class FleetCommand final : public Command {
          {"--vehicle-file", &vehicle_files_, "I=FILE gives vehicle I its own vehicle file"},
          {"--scenario-file", &scenario_files_, "I=FILE gives vehicle I its own scenario"},
          {"--at-once", &at_once_, "The most that run at the same time"},
+         {"--lockstep", &lockstep_ms_, "Let no vehicle's time get more than so many ms ahead of another's"},
          pool_.flag(),
          pool_.send_argument(),
          pool_.wait_argument(),
@@ -53,6 +54,7 @@ class FleetCommand final : public Command {
                                             kMostVehicles, kMostAtOnce));
     }
     if (shard_) spec.shard = shard::parse_shard(*shard_);
+    if (lockstep_ms_) spec.lockstep = lockstep_window();
     if (standby_ && !(pool_.wanted && given_.realtime))
       throw vehicle::InputError("--standby needs --pool and --realtime");
     if (compare_s_ && !pool_.wanted) throw vehicle::InputError("--compare needs --pool");
@@ -85,6 +87,29 @@ class FleetCommand final : public Command {
  private:
   using Kind = FleetKind;
 
+  [[nodiscard]] Nanos lockstep_window() const {
+    constexpr double kLeastMs = 0.1;
+    constexpr double kMostMs = 1e6;
+    const double window_ms = lockstep_ms_.value();
+    if (!(window_ms >= kLeastMs && window_ms <= kMostMs))
+      throw vehicle::InputError(fmt::format("--lockstep must be from {} to {:.0f} ms", kLeastMs, kMostMs));
+    if (pool_.wanted || shard_ || vehicles_ > at_once_) {
+      throw vehicle::InputError(
+          "--lockstep runs all vehicles at once on this machine, so it takes no --pool or --shard, and no "
+          "more --vehicles than --at-once");
+    }
+    return std::chrono::round<Nanos>(Seconds(window_ms / 1000));
+  }
+
+  // Each vehicle's last part has ended at a time of its own, so their power returns at the latest of those.
+  void align_restarts() {
+    if (!resumed_.empty() && std::ssize(resumed_) != vehicles_)
+      throw vehicle::InputError(
+          "--lockstep cannot start new vehicles at time 0 beside those that it resumes");
+    for (const int item : resumed_)
+      restart_ = std::max(restart_, record::Reader(folder_of(item)).resume_point().restart);
+  }
+
   fleet::Spec with_inputs(fleet::Spec spec) {
     kinds_.emplace(kEveryOther, Kind{given_, {}});
     override_files(vehicle_files_, &RunArguments::vehicle);
@@ -109,6 +134,7 @@ class FleetCommand final : public Command {
     sim::warn_if_too_large(usual.job, usual.options.keep, (vehicles_ - 1) / shards + 1,
                            std::popcount(usual.job.vehicle.computers()), given_.out);
     if (given_.resume) carry_over_each(spec.shard);
+    if (spec.lockstep) align_restarts();
     spec.member = [this](int item) { return member(item); };
     return spec;
   }
@@ -158,6 +184,7 @@ class FleetCommand final : public Command {
     fleet::Member member = member_of(kinds_, item);
     member.options.folder = folder_of(item);
     member.options.resume = resumed_.contains(item);
+    member.options.earliest_restart = restart_;
     return member;
   }
 
@@ -167,6 +194,8 @@ class FleetCommand final : public Command {
   std::vector<std::string> vehicle_files_;
   std::vector<std::string> scenario_files_;
   std::optional<std::string> shard_;
+  std::optional<double> lockstep_ms_;
+  Nanos restart_{};
   PoolArguments pool_;
   std::optional<double> compare_s_;
   // A standby spares a vehicle the replay after its machine fails. It is off because it takes twice the

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/marshal.hpp"
 #include "fleet/roll.hpp"
 #include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
@@ -95,7 +96,13 @@ class Fleet {
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
     if (spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size())
-      scheduler_.emplace(cores, spec.paced);
+      scheduler_.emplace(cores, spec.paced, spec.lockstep.has_value());
+    if (spec.lockstep) {
+      marshal_.emplace(sim::Lockstep(*spec.lockstep, shared_array<sim::Lockstep::Shared>(1)[0],
+                                     shared_array<sim::Lockstep::Seat>(items_.size())),
+                       items_.size(),
+                       [this](std::size_t index, const std::string& what) { say(items_[index], what); });
+    }
     shared_cores_ = shared_array<sim::SharedCore>(cores.size());
     for (std::size_t i = 0; i < cores.size(); ++i) shared_cores_[i].number = cores[i];
   }
@@ -116,6 +123,7 @@ class Fleet {
         start(started_++);
       } else if (!reap_one()) {
         if (scheduler_) scheduler_->turn();
+        if (marshal_) marshal();
         notice_failures();
         if (spec_.paced && !lag_told_) notice_lag();
         if (line_.due()) show_progress();
@@ -135,7 +143,7 @@ class Fleet {
     const bool whole = !spec_.shard || spec_.shard->count == 1;
     const bool refused = earlier_ ? earlier_->put_back(shelf_) : !items_.empty() && bring_back(spec_, shelf_);
     if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s(),
-               failed_without_result_) > 0)
+               failed_without_result_, {}, marshal_ ? marshal_->summary() : shard::Json()) > 0)
       return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
@@ -181,6 +189,8 @@ class Fleet {
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = spec_.member(item);
       member.options.progress = &progress_[index];
+      if (marshal_) member.options.lockstep = &marshal_->lockstep();
+      member.options.lockstep_place = index;
       if (scheduler_) {
         sim::keep_to_core(core);
         member.options.pin = false;
@@ -199,6 +209,7 @@ class Fleet {
     pids_[index] = 0;
     const int status = running_.extract(ended).mapped().wait();
     if (scheduler_) scheduler_->remove(progress_[index]);
+    if (marshal_) marshal_->lockstep().leave(index);
     ++finished_;
     const std::uint64_t item = items_[index];
     const int exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
@@ -208,6 +219,7 @@ class Fleet {
       if (const Line last = line_of(index); last.failed())
         failed_without_result_[folder_name(item)] = last.verdict();
       announce(item, "ended with no result");
+      if (marshal_ && !running_.empty()) say(item, "is gone, and the lockstep goes on without it");
       return true;
     }
     const shard::Json summary = summary_in(folder_of(item));
@@ -224,9 +236,19 @@ class Fleet {
     return true;
   }
 
+  void marshal() {
+    // After an interrupt, some are never started.
+    for (std::size_t index = started_; index < items_.size() && !more_to_start(); ++index)
+      marshal_->lockstep().leave(index);
+    marshal_->turn();
+  }
+
   // From shared memory, since a vehicle may be waiting for a core, or for a program that hangs.
   [[nodiscard]] Line line_of(std::size_t index) const {
-    return running_line(items_[index], spec_.member(static_cast<int>(items_[index])).job, progress_[index]);
+    Line line =
+        running_line(items_[index], spec_.member(static_cast<int>(items_[index])).job, progress_[index]);
+    if (marshal_ && marshal_->is_out_of_step(index)) line.troubles.emplace_back("out of step");
+    return line;
   }
 
   void answer_requests(std::chrono::milliseconds patience) {
@@ -240,7 +262,13 @@ class Fleet {
     const link::Welcome refusal{.error =
                                     "this is a fleet; each vehicle has a folder in it, such as vehicle-001"};
     while (auto client = desk_->next(link::Role::node, link::Role::launcher)) client->answer(refusal);
-    while (auto client = desk_->next(link::Role::inject, link::Role::step)) client->answer(refusal);
+    while (auto client = desk_->next(link::Role::inject, link::Role::step)) {
+      if (client->hello.text != kAskForMoment) {
+        client->answer(refusal);
+      } else {
+        marshal_ ? marshal_->grant_moment(std::move(*client)) : client->answer({});
+      }
+    }
     while (auto client = desk_->next(link::Role::ground, link::Role::ground)) {
       std::string folders;
       for (const std::uint64_t item : items_) folders += folder_name(item) + '\n';
@@ -270,7 +298,10 @@ class Fleet {
 
   // Once for each vehicle, on a line that stays.
   void announce(std::uint64_t item, const std::string& what) {
-    if (!failed_.insert(item).second) return;
+    if (failed_.insert(item).second) say(item, what);
+  }
+
+  void say(std::uint64_t item, const std::string& what) {
     line_.clear();
     fmt::print(stderr, "kestrel: {}: {}\n", folder_of(item).string(), what);
   }
@@ -314,6 +345,7 @@ class Fleet {
   std::optional<link::Acceptor> desk_;
   std::vector<link::Channel> links_;  // each `kestrel link` ends when its own closes
   std::optional<Scheduler> scheduler_;
+  std::optional<Marshal> marshal_;
   std::span<sim::SharedCore> shared_cores_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;

@@ -29,6 +29,7 @@ struct Spec {
   int at_once = 0;
   bool pinned = false;  // each vehicle keeps to one core
   bool paced = false;
+  std::optional<Nanos> lockstep;  // every vehicle then runs at once, in no shard
   link::WallClock::time_point began;
 };
 
@@ -51,10 +52,11 @@ std::string sort_of(const shard::Json& summary);
 // Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
 // the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
 // program failures there were, with a failed gate or a vehicle that failed without a result as one.
-// `uncompared` are the sorts that a pool has flown, and that could not be compared.
+// `uncompared` are the sorts that a pool has flown, and that could not be compared. `lockstep` is
+// Marshal::summary().
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
                      std::optional<double> wall_s = {}, const Verdicts& failed_without_result = {},
-                     const std::set<std::string>& uncompared = {});
+                     const std::set<std::string>& uncompared = {}, const shard::Json& lockstep = {});
 
 }  // namespace kestrel::fleet

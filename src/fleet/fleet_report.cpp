@@ -55,6 +55,13 @@ void add_lag(Json& fleet, Json& row, const Json& counters) {
 
 double lag_ms(const Json& run) { return run.value("worst_lag_us", 0.0) / 1000; }
 
+void print_skew(const Json& lockstep) {
+  const std::vector<std::string> fallen = lockstep["out_of_step"];
+  fmt::print("In lockstep, the vehicles were at most {:.3f} ms apart{}.\n",
+             lockstep["worst_skew_us"].get<double>() / 1000,
+             fallen.empty() ? "" : fmt::format(", but for the holding of {}", fmt::join(fallen, ", ")));
+}
+
 void print_lag(const Json& fleet) {
   if (!fleet.contains("worst_lag_us")) return;
   const Json& worst = *std::ranges::max_element(fleet["runs"], {}, lag_ms);
@@ -179,13 +186,14 @@ std::string sort_of(const Json& summary) {
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
                      std::optional<double> wall_s, const Verdicts& failed_without_result,
-                     const std::set<std::string>& uncompared) {
+                     const std::set<std::string>& uncompared, const Json& lockstep) {
   Json fleet = summarize(merged);
   std::set<std::string> sorts;
   for (const auto& [item, run] : merged.results) sorts.insert(sort_of(run));
   fleet["compared_if_pooled"] = std::ranges::count_if(
       sorts, [&](const std::string& sort) { return !sort.empty() && !uncompared.contains(sort); });
   if (wall_s) fleet["wall_s"] = *wall_s;
+  if (!lockstep.is_null()) fleet.update(lockstep);
   for (const auto& [name, verdict] : failed_without_result) add_failure(fleet, name, verdict);
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
@@ -194,6 +202,7 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   fmt::print("\n{} of {} vehicles, {} s of bus time each, in {:.3f} s.\n", fleet["finished"].get<int>(),
              merged.job.items, span_of_times(fleet), fleet["wall_s"].get<double>());
   print_lag(fleet);
+  if (!lockstep.is_null()) print_skew(lockstep);
   std::vector<std::string> unjudged;
   for (const auto& [name, promise] : fleet["promises"].items()) {
     if (promise["verdict"] == "not judged") unjudged.push_back(name);

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "fleet/marshal.hpp"
 #include "fleet/pooled/control.hpp"
 #include "fleet/roll.hpp"
 #include "link/acceptor.hpp"
@@ -46,6 +47,20 @@ void await_start(const std::filesystem::path& folder, const Items& items) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
 }
 
+struct CommonMoment {
+  std::optional<link::Channel> hold;
+  std::int64_t at_ns = -1;
+};
+
+// There is none unless the fleet is in lockstep.
+CommonMoment ask_for_moment(const std::filesystem::path& folder) try {
+  auto [channel, answer] =
+      link::greet_bus(folder, {.role = link::Role::inject, .text = kAskForMoment}, link::kAnswerPatience);
+  return answer.text.empty() ? CommonMoment() : CommonMoment{std::move(channel), std::stoll(answer.text)};
+} catch (const link::LinkError&) {
+  return {};  // a shard listens elsewhere
+}
+
 }  // namespace
 
 bool inject(const std::filesystem::path& folder, std::span<const std::string> chosen,
@@ -65,9 +80,11 @@ bool inject(const std::filesystem::path& folder, std::span<const std::string> ch
   }
   const Items items = targets(lines, chosen);
   if (!on_pool) await_start(folder, items);
+  const CommonMoment moment = !on_pool && items.size() > 1 ? ask_for_moment(folder) : CommonMoment();
   const auto inject_into = [&](std::uint64_t item) {
     return on_pool ? on_pool->inject(item, fault)
-                   : link::ask(folder / folder_name(item), {.role = link::Role::inject, .text = fault});
+                   : link::ask(folder / folder_name(item),
+                               {.role = link::Role::inject, .text = fault, .from_ns = moment.at_ns});
   };
   // All at once, so that a vehicle that is held up does not delay the others' faults.
   std::map<std::uint64_t, std::future<std::string>> answers;

@@ -18,7 +18,7 @@ int Scheduler::add(sim::Progress& vehicle) {
                        least == vehicles_.end() ? link::WallClock::duration{} : least->had});
   vehicle.core.grant(sim::CoreGrant::kWait);
   changed_ = true;
-  if (paced_) ++extra_;
+  if (paced_ || in_lockstep_) ++extra_;
   return cores_[vehicles_.back().place];
 }
 
@@ -34,7 +34,7 @@ void Scheduler::turn() {
     if (vehicle.progress->core.granted()) vehicle.had += now - dealt_;
   }
   dealt_ = now;
-  adapt_to_idleness();
+  if (!in_lockstep_) adapt_to_idleness();
   deal();
 }
 

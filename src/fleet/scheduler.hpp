@@ -14,7 +14,9 @@ namespace kestrel::fleet {
 class Scheduler {
  public:
   // Waiting for a turn is itself lag, so paced vehicles take turns only while some cannot keep up otherwise.
-  Scheduler(std::vector<int> cores, bool paced) : cores_(std::move(cores)), paced_(paced) {}
+  // In lockstep they never do, since all would wait for the one whose turn it is not.
+  Scheduler(std::vector<int> cores, bool paced, bool in_lockstep)
+      : cores_(std::move(cores)), paced_(paced), in_lockstep_(in_lockstep) {}
 
   // Returns the core to start on.
   int add(sim::Progress& vehicle);
@@ -39,6 +41,7 @@ class Scheduler {
 
   std::vector<int> cores_;
   bool paced_;
+  bool in_lockstep_;
   std::vector<Vehicle> vehicles_;
   std::size_t added_ = 0;
   std::size_t extra_ = 0;  // vehicles that run beside another, because that one leaves its core idle

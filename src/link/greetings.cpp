@@ -46,7 +46,8 @@ std::string encode(const Hello& hello) {
                {"wants_shared_memory", hello.wants_shared_memory},
                {"lines_held", hello.lines_held},
                {"returning", hello.returning},
-               {"states", hello.states}});
+               {"states", hello.states},
+               {"from_ns", hello.from_ns}});
 }
 
 Hello decode_hello(Message message) {
@@ -63,7 +64,8 @@ Hello decode_hello(Message message) {
         .wants_shared_memory = hello.value("wants_shared_memory", false),
         .lines_held = hello.value("lines_held", false),
         .returning = hello.value("returning", false),
-        .states = hello.value("states", std::vector<LateState>{})};
+        .states = hello.value("states", std::vector<LateState>{}),
+        .from_ns = hello.value("from_ns", std::int64_t{-1})};
   });
 }
 

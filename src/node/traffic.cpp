@@ -37,6 +37,17 @@ can::Bytes most_stuffed(int size) {
   return data;
 }
 
+void fill_payload(std::span<std::uint8_t> data, vehicle::Payload payload, vehicle::Random& random) {
+  const int size = static_cast<int>(data.size());
+  for (int part = 0; part < can::Framing{}.frames_for(size); ++part) {
+    can::Bytes bytes{};
+    if (payload == vehicle::Payload::random) bytes = std::bit_cast<can::Bytes>(random.next());
+    if (payload == vehicle::Payload::stuffed) bytes = most_stuffed(std::min(size, 8));
+    const std::span rest = data.subspan(part * bytes.size());
+    std::copy_n(bytes.begin(), std::min(bytes.size(), rest.size()), rest.begin());
+  }
+}
+
 void Traffic::on_start(Host& host) {
   host_ = &host;
   const auto& streams = host.vehicle().streams;
@@ -100,13 +111,7 @@ void Traffic::release(Source& source) {
   const int size = source.stream->bytes;
   for (int i = 0; i < source.stream->burst; ++i) {
     std::array<std::uint8_t, kMaxMessageBytes> data;
-    for (int part = 0; part < can::Framing{}.frames_for(size); ++part) {
-      can::Bytes bytes{};
-      if (options_.payload == vehicle::Payload::random)
-        bytes = std::bit_cast<can::Bytes>(source.payloads.next());
-      if (options_.payload == vehicle::Payload::stuffed) bytes = most_stuffed(std::min(size, 8));
-      std::ranges::copy(bytes, &data[part * bytes.size()]);
-    }
+    fill_payload(std::span(data).first(size), options_.payload, source.payloads);
     host_->submit(source.id, std::span(data).first(size));
   }
 }

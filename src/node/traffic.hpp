@@ -20,6 +20,8 @@ struct TrafficOptions {
 // The payload of `size` bytes that draws the most stuff bits in a base frame.
 can::Bytes most_stuffed(int size);
 
+void fill_payload(std::span<std::uint8_t> data, vehicle::Payload payload, vehicle::Random& random);
+
 class Traffic final : public Application {
  public:
   explicit Traffic(TrafficOptions options) : options_(options) {}

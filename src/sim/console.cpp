@@ -122,8 +122,15 @@ std::string inject_by_hand(Simulation& simulation, const vehicle::Fault& fault) 
                      Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());
 }
 
-std::string Console::inject(const std::string& text) {
-  return inject_by_hand(simulation_, vehicle::parse_fault(text, job_.vehicle));
+std::string Console::inject(const link::Hello& request) {
+  vehicle::Fault fault = vehicle::parse_fault(request.text, job_.vehicle);
+  if (request.from_ns >= 0) {
+    fault.at =
+        std::max(fault.at, Nanos{0}) + std::min(Nanos{request.from_ns}, kNever) - simulation_.vehicle_time();
+    if (fault.at < Nanos{0})
+      throw vehicle::InputError("it has passed the moment that was chosen for the fleet");
+  }
+  return inject_by_hand(simulation_, fault);
 }
 
 void Console::answer_requests(bool stopped) {
@@ -132,7 +139,7 @@ void Console::answer_requests(bool stopped) {
       if (client->hello.role == link::Role::status && !stopped && client->hello.text != kWakeNoNode)
         simulation_.engine().survey();
       client->answer({.text = client->hello.role == link::Role::status ? status(stopped).dump()
-                                                                       : inject(client->hello.text)});
+                                                                       : inject(client->hello)});
     } catch (const vehicle::InputError& error) {
       client->answer({.error = error.what()});
     }

@@ -43,7 +43,7 @@ class Console {
   [[nodiscard]] nlohmann::ordered_json status(bool stopped) const;
   [[nodiscard]] nlohmann::ordered_json describe_node(NodeId node,
                                                      std::span<const record::Fault> faults) const;
-  std::string inject(const std::string& text);
+  std::string inject(const link::Hello& request);
 
   link::Acceptor& acceptor_;
   Simulation& simulation_;

@@ -53,7 +53,7 @@ void GroundPort::greet(link::Client client) {
     return client.answer({.error = error.what()});
   }
   for (StreamId id = 0; id < wanted.size(); ++id)
-    wanted[id] = (wanted[id] || names.size() == 1) && !stream_of(id).is_report;
+    wanted[id] = (wanted[id] || names.size() == 1) && !vehicle.is_hidden(id);
   client.answer({.setup = setup_});
   const auto link =
       std::make_shared<Link>(Link{ground::NoteChannel(std::move(client.channel)), node, std::move(wanted),

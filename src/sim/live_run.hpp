@@ -8,6 +8,7 @@
 #include "sim/core_leases.hpp"
 #include "sim/gauges.hpp"
 #include "sim/health.hpp"
+#include "sim/lockstep.hpp"
 #include "sim/simulation.hpp"
 #include "vehicle/programs.hpp"
 #include "verify/verdict.hpp"
@@ -66,9 +67,11 @@ struct RunOptions {
   std::chrono::milliseconds stall_limit{30'000};
   NodeSet debugged = 0;      // these may hold up the bus for as long as they like
   Nanos stop_at = kNever;    // the vehicle time at which to hold it
-  Nanos earliest_restart{};  // of a resume that is replayed
+  Nanos earliest_restart{};  // of a resume that is replayed, or in lockstep
   // If there are any, it runs only when and where `progress` grants.
   std::span<SharedCore> shared_cores{};
+  const Lockstep* lockstep = nullptr;  // of its fleet
+  std::size_t lockstep_place = 0;
   // A shell command that runs that job from its files, if it has any.
   std::function<std::string(const Job&)> command_for;
   record::Provenance provenance;

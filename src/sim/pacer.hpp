@@ -53,6 +53,7 @@ class Pacer {
     return lag;
   }
 
+  void start_at(link::WallClock::time_point origin) { origin_ = origin; }
   // The time lost so far is not to be made up.
   void start_again() { origin_.reset(); }
 

@@ -159,6 +159,17 @@ def test_fleets_and_campaigns_keep_a_scenarios_sends(fly, history_of, tmp_path):
     assert summary["faults"]["send"] == 4 and "ping" in str(summary)
 
 
+def test_the_adversary_sends_on_a_ground_stream(kestrel, example, tmp_path):
+    found = kestrel("adversary", example / "vehicle.toml", "--climbs", 1, "--steps", 20, "--jobs", 1).stdout
+    (worst := tmp_path / "worst.toml").write_text(found)
+    (vehicle := tmp_path / "plain.toml").write_text(
+        (example / "vehicle.toml").read_text().replace("program =", "#")
+    )
+    kestrel("run", vehicle, worst, "--in-process", "--out", tmp_path / "run")
+    took_us = summary_of(tmp_path / "run")["max_latency_within_bound_us"]["control"]
+    assert 'kind = "send"' in found and took_us == pytest.approx(float(found.split()[2]), abs=1)
+
+
 def test_a_step_can_end_at_a_delivery(kestrel, binary, history_of, tmp_path):
     out = tmp_path / "run"
     words = ["run", write_vehicle(tmp_path), "--duration", 0.3, "--stop-at", 0, "--out", out]
