@@ -59,6 +59,7 @@ class Supervisor {
   void look_around();
   // Those on this machine.
   [[nodiscard]] std::vector<pid_t> local_pids() const;
+  [[nodiscard]] pid_t local_pid(NodeId node) const { return seats_[node].local_pid; }  // or 0
   // Those in service with neither a process nor a launcher.
   [[nodiscard]] NodeSet away() const {
     return setup_.vehicle.all_nodes() & ~(offered() | seated_ | setup_.vehicle.retired_nodes());

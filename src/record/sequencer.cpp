@@ -145,30 +145,55 @@ void Sequencer::rebuild_chains() {
 
 void Sequencer::watermark(Nanos at) {
   watermark_ = at;
-  if (at >= released_until_ + kReleaseEvery) flush();
+  if (at < released_until_ + kReleaseEvery) return;
+  begin_release(at);
+  progress_ = released_until_ = at;
+  if (!in_steps_) end_release();
 }
 
 void Sequencer::flush() {
-  if (watermark_ <= released_until_) return;
-  release(watermark_);
-  released_until_ = watermark_;
-  for (Observer* observer : observers_) observer->on_progress(watermark_);
+  if (watermark_ > released_until_) {
+    begin_release(watermark_);
+    progress_ = released_until_ = watermark_;
+  }
+  end_release();
+}
+
+void Sequencer::release_in_steps(bool on) {
+  in_steps_ = on;
+  if (!on) end_release();
+}
+
+void Sequencer::settle() {
+  if (stage_ != Stage::sort) end_release();
 }
 
 void Sequencer::cut_short(Nanos at) {
-  release(kNever);
-  for (Observer* observer : observers_) observer->on_progress(at);
+  begin_release(kNever);
+  progress_ = at;
+  end_release();
 }
 
 void Sequencer::finish(const RunEnd& end) {
-  release(kNever);
+  begin_release(kNever);
+  end_release();
   for (Observer* observer : observers_) observer->on_end(end);
 }
 
-void Sequencer::release(Nanos before) {
-  release_attempts(before);
+void Sequencer::begin_release(Nanos before) {
+  end_release();
+  attempts_due_ = std::ranges::find_if(attempts_, [&](const Attempt& one) { return one.end > before; }) -
+                  attempts_.begin();
+  std::swap(pending_, leaving_);
+  pending_.items.clear();
+  pending_.events.clear();
+  pending_.entries.clear();
+  pending_.faults.clear();
+  pending_.holdings.clear();
+  pending_.segment_lines.clear();
+  pending_.bodies.clear();
   order_.clear();
-  for (std::uint32_t index = 0; const Item& item : pending_.items) {
+  for (std::uint32_t index = 0; const Item& item : leaving_.items) {
     if (item.turn.at < before) {
       order_.emplace_back(item.turn.at, index);
     } else {
@@ -176,52 +201,79 @@ void Sequencer::release(Nanos before) {
     }
     ++index;
   }
+  rebuild_chains();
+  progress_ = kNever;
+  stage_ = Stage::sort;
+}
+
+void Sequencer::end_release() {
+  while (go_on()) continue;
+}
+
+bool Sequencer::go_on() {
+  constexpr std::size_t kAttemptsInAStep = 8;
+  switch (stage_) {
+    case Stage::sort:
+      sort_release();
+      stage_ = Stage::attempts;
+      break;
+    case Stage::attempts: {
+      const std::size_t left = attempts_due_ - passed_on_;
+      const std::size_t count = in_steps_ ? std::min(left, kAttemptsInAStep) : left;
+      for (Observer* observer : observers_)
+        observer->on_attempts(std::span(attempts_).subspan(passed_on_, count));
+      passed_on_ += count;
+      if (count < left) break;
+      attempts_.erase(attempts_.begin(), attempts_.begin() + static_cast<std::ptrdiff_t>(attempts_due_));
+      passed_on_ = 0;
+      stage_ = Stage::items;
+      break;
+    }
+    case Stage::items:
+      if (passed_on_ < order_.size()) {
+        emit(leaving_.items[order_[passed_on_++].second]);
+        break;
+      }
+      passed_on_ = 0;
+      stage_ = Stage::done;
+      if (progress_ == kNever) break;
+      for (Observer* observer : observers_) observer->on_progress(progress_);
+      break;
+    case Stage::done:
+      return false;
+  }
+  return true;
+}
+
+void Sequencer::sort_release() {
   // No two items share this key, so the order does not depend on who reported first.
   const auto tie_break = [this](std::uint32_t index) {
-    const Item& item = pending_.items[index];
+    const Item& item = leaving_.items[index];
     return std::tuple(item.nodes != 0, item.kind != Kind::holding, item.turn.rank, item.nodes);
   };
   std::ranges::sort(order_, [&](const auto& left, const auto& right) {
     if (left.first != right.first) return left.first < right.first;
     return tie_break(left.second) < tie_break(right.second);
   });
-  for (const auto& [at, index] : order_) emit(pending_.items[index]);
-
-  std::swap(pending_, held_);
-  held_.items.clear();
-  held_.events.clear();
-  held_.entries.clear();
-  held_.faults.clear();
-  held_.holdings.clear();
-  held_.segment_lines.clear();
-  held_.bodies.clear();
-  rebuild_chains();
-}
-
-void Sequencer::release_attempts(Nanos before) {
-  const auto later = std::ranges::find_if(attempts_, [&](const Attempt& one) { return one.end > before; });
-  const std::span<const Attempt> due(attempts_.begin(), later);
-  for (Observer* observer : observers_) observer->on_attempts(due);
-  attempts_.erase(attempts_.begin(), later);
 }
 
 void Sequencer::visit_bodies(const Item& item, auto visit) const {
-  if (item.kind == Kind::event) pending_.bodies.visit(std::span(&pending_.events[item.index], 1), visit);
+  if (item.kind == Kind::event) leaving_.bodies.visit(std::span(&leaving_.events[item.index], 1), visit);
   if (item.kind == Kind::delivery)
-    pending_.bodies.visit(std::span(&pending_.entries[item.index], item.count), visit);
+    leaving_.bodies.visit(std::span(&leaving_.entries[item.index], item.count), visit);
 }
 
 void Sequencer::hold(Item item) {
-  visit_bodies(item, [&](ByteSpan body) { held_.bodies.add(body); });
-  if (item.kind == Kind::event) item.index = append(held_.events, {&pending_.events[item.index], 1});
-  if (item.kind == Kind::fault) item.index = append(held_.faults, {&pending_.faults[item.index], 1});
-  if (item.kind == Kind::holding) item.index = append(held_.holdings, {&pending_.holdings[item.index], 1});
+  visit_bodies(item, [&](ByteSpan body) { pending_.bodies.add(body); });
+  if (item.kind == Kind::event) item.index = append(pending_.events, {&leaving_.events[item.index], 1});
+  if (item.kind == Kind::fault) item.index = append(pending_.faults, {&leaving_.faults[item.index], 1});
+  if (item.kind == Kind::holding) item.index = append(pending_.holdings, {&leaving_.holdings[item.index], 1});
   if (item.kind == Kind::segment)
-    item.index = append(held_.segment_lines, {&pending_.segment_lines[item.index], 1});
+    item.index = append(pending_.segment_lines, {&leaving_.segment_lines[item.index], 1});
   if (item.kind == Kind::delivery) {
-    item.index = append(held_.entries, {&pending_.entries[item.index], item.count});
+    item.index = append(pending_.entries, {&leaving_.entries[item.index], item.count});
   }
-  held_.items.push_back(item);
+  pending_.items.push_back(item);
 }
 
 void Sequencer::emit(const Item& item) {
@@ -229,23 +281,23 @@ void Sequencer::emit(const Item& item) {
     visit_bodies(item, [&](ByteSpan body) { observer->on_body(body); });
     switch (item.kind) {
       case Kind::fault:
-        observer->on_fault(pending_.faults[item.index]);
+        observer->on_fault(leaving_.faults[item.index]);
         break;
       case Kind::holding:
-        observer->on_holding(pending_.holdings[item.index]);
+        observer->on_holding(leaving_.holdings[item.index]);
         break;
       case Kind::segment:
-        observer->on_segment(pending_.segment_lines[item.index]);
+        observer->on_segment(leaving_.segment_lines[item.index]);
         break;
       case Kind::life:
         observer->on_life(item.at, static_cast<NodeId>(std::countr_zero(item.nodes)),
                           static_cast<std::uint32_t>(item.first));
         break;
       case Kind::event:
-        observer->on_event(pending_.events[item.index]);
+        observer->on_event(leaving_.events[item.index]);
         break;
       case Kind::delivery:
-        observer->on_delivery({item.at, item.nodes, item.first, {&pending_.entries[item.index], item.count}});
+        observer->on_delivery({item.at, item.nodes, item.first, {&leaving_.entries[item.index], item.count}});
         break;
     }
   }

@@ -45,6 +45,13 @@ class Sequencer {
   void watermark(Nanos at);
   // Passes on everything before the last watermark, without waiting for more.
   void flush();
+  // While this is on, a watermark only begins a release, which go_on() does in the owner's spare moments.
+  // The observers get the same, and at the latest with the next release.
+  void release_in_steps(bool on);
+  // One step, of about a microsecond. False if there was none.
+  bool go_on();
+  // Leaves no release half done, so that the observers can be read.
+  void settle();
   void finish(const RunEnd& end);
   // In its place, for a run that was killed.
   void cut_short(Nanos at);
@@ -80,18 +87,22 @@ class Sequencer {
     Bodies bodies;
   };
 
+  // The steps of a release, in their order.
+  enum class Stage : std::uint8_t { sort, attempts, items, done };
+
   Turn next_turn(NodeId node, std::uint32_t life, Nanos at);
   std::uint32_t& chain_of(const Item& item);
   void rebuild_chains();
-  void release(Nanos before);
-  void release_attempts(Nanos before);
+  void begin_release(Nanos before);
+  void end_release();
+  void sort_release();
   void visit_bodies(const Item& item, auto visit) const;
   void emit(const Item& item);
   void hold(Item item);
 
   std::vector<Observer*> observers_;
   Pools pending_;
-  Pools held_;                         // what a release keeps back; swapped with pending_
+  Pools leaving_;                      // what was pending as the last release began
   std::vector<std::uint32_t> chains_;  // of deliveries, to find the same batch from another node
   std::vector<std::pair<Nanos, std::uint32_t>> order_;
   std::array<Turn, kMaxNodes> turns_{};
@@ -102,6 +113,11 @@ class Sequencer {
   Nanos watermark_ = kLongAgo;
   Nanos released_until_ = kLongAgo;
   std::vector<Attempt> attempts_;
+  bool in_steps_ = false;
+  Stage stage_ = Stage::done;
+  std::size_t attempts_due_ = 0;
+  std::size_t passed_on_ = 0;  // in this stage
+  Nanos progress_ = kNever;    // to be told at the release's end, if any
 };
 
 }  // namespace kestrel::record

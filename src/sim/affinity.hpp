@@ -1,20 +1,22 @@
 // A hand-over between processes costs several times less on one core than across two, so a vehicle keeps to
-// one.
+// one, unless others are idle (spare_cores.hpp).
 #pragma once
 
 #include <atomic>
 #include <vector>
 
 #include "link/channel.hpp"
+#include "link/cores.hpp"
 
 namespace kestrel::sim {
 
-// Rising.
-std::vector<int> allowed_cores();
+using link::allowed_cores;
+using link::move_to_core;
+
 // Pins this process, and those it goes on to start.
 void keep_to_core(int core);
-// Pins every thread of another process.
-void move_to_core(pid_t pid, int core);
+// Tells other runs that this one uses the core, unless so many do already that this place is taken.
+link::Fd try_to_claim(int core, int sharers = 0);
 // Keeps to the allowed core that the fewest other runs have claimed. The claim lasts as long as the result
 // does.
 link::Fd claim_core();

@@ -69,17 +69,19 @@ class Tenancy {
   std::filesystem::path shelf_;
 };
 
-// Checking invariants shows a wrong step of the core where it is taken. It costs about a tenth of the time,
-// so it is off unless asked for, as the tests do. See journal/safety-net.md.
 std::unique_ptr<deploy::Deployment> deployment_for(const node::Setup& setup, const RunOptions& options) {
   auto plain = deploy::deploy(setup.vehicle, setup.protocol);
-  const char* wanted = std::getenv("KESTREL_INVARIANTS");
-  if (options.nodes != Nodes::in_process || wanted == nullptr || std::strcmp(wanted, "1") != 0) return plain;
+  if (!checks_invariants(options)) return plain;
   auto checked = plain->with_invariants(setup.vehicle);
   return checked ? std::move(checked) : std::move(plain);
 }
 
 }  // namespace
+
+bool checks_invariants(const RunOptions& options) {
+  const char* wanted = std::getenv("KESTREL_INVARIANTS");
+  return options.nodes == Nodes::in_process && wanted != nullptr && std::strcmp(wanted, "1") == 0;
+}
 
 int run(const Job& job, const RunOptions& options) {
   const node::Setup setup = job.setup();

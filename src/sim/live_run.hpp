@@ -10,6 +10,7 @@
 #include "sim/health.hpp"
 #include "sim/lockstep.hpp"
 #include "sim/simulation.hpp"
+#include "sim/spare_cores.hpp"
 #include "vehicle/programs.hpp"
 #include "verify/verdict.hpp"
 
@@ -62,6 +63,7 @@ struct RunOptions {
   bool realtime = false;
   Nanos keep = kNever;                       // of bus time, in the record
   bool pin = true;                           // keep the vehicle's processes on one core
+  SpareCores::Options cores;                 // by default it takes none, and starts no threads for them
   std::string listen;                        // HOST:PORT, for TCP peers
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
@@ -92,6 +94,10 @@ struct RunOptions {
 
 inline constexpr int kExitNothingFlown = 2;
 inline constexpr int kExitInterrupted = 130;
+
+// Checking invariants shows a wrong step of the core where it is taken. It costs about a tenth of the time,
+// so it is off unless asked for, as the tests do. See journal/safety-net.md.
+bool checks_invariants(const RunOptions& options);
 
 // Returns the exit status. Unless the nodes are in this process or started by hand, this process becomes
 // their launcher, and forks the bus.

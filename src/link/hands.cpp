@@ -1,0 +1,75 @@
+#include "link/hands.hpp"
+
+#include "link/helper.hpp"
+
+namespace kestrel::link {
+
+class Hands::Hand {
+ public:
+  struct Errand {
+    node::Software* software = nullptr;
+    NodeId node = 0;
+    node::Turn turn;
+  };
+
+  Hand(Hands& all, int core, node::EventRing log, const Feeder& feeder)
+      : all_(all),
+        log_(log),
+        feeder_(feeder),
+        helper_(core, {std::bind_front(&Hand::take_turn, this), std::bind_front(&Hand::pass_time, this)}) {}
+
+  void give(const Errand& errand) { helper_.give(errand); }
+
+ private:
+  void take_turn(const Errand& errand) {
+    Answer& answer = all_.answers_[errand.node];
+    try {
+      answer.reply = feeder_.take_turn(errand.node, *errand.software, errand.turn, log_, {});
+    } catch (...) {
+      answer.failure = std::current_exception();
+    }
+    answer.number = ++answered_[errand.node];
+    all_.bus_.wake();
+  }
+
+  bool pass_time(Spin& spin) {
+    if (!feeder_.feed()) return spin.pause();
+    spin = {};
+    return true;
+  }
+
+  Hands& all_;
+  node::EventRing log_;
+  Feeder feeder_;
+  std::array<std::uint32_t, kMaxNodes> answered_{};
+  Helper<Errand> helper_;  // last, so that its thread ends first
+};
+
+Hands::Hands(std::span<const Share> shares, node::EventRing log, const Feeder& feeder) {
+  for (const Share& share : shares) {
+    Hand* hand = hands_.emplace_back(std::make_unique<Hand>(*this, share.core, log, feeder)).get();
+    for_each_node(share.nodes, [&](NodeId node) { hand_of_[node] = hand; });
+  }
+}
+
+Hands::~Hands() = default;
+
+void Hands::post(NodeId node, node::Software& software, const node::Turn& turn) {
+  ++posted_[node];
+  hand_of_[node]->give({&software, node, turn});
+}
+
+node::Reply Hands::collect(NodeId node, const std::function<bool()>& while_waiting) {
+  const Answer& answer = answers_[node];
+  const auto has_answered = [&] { return answer.number == posted_[node]; };
+  while (!spin_until(has_answered, while_waiting)) bus_.sleep_unless(has_answered);
+  if (answer.failure) std::rethrow_exception(answer.failure);
+  const node::Reply& reply = answer.reply;
+  fetch_early({reinterpret_cast<const std::byte*>(reply.node_state), offsetof(node::NodeState, status)});
+  for (const auto bytes : {as_bytes(reply.commands), as_bytes(reply.events), as_bytes(reply.deliveries),
+                           as_bytes(reply.entries)})
+    fetch_early(bytes);
+  return reply;
+}
+
+}  // namespace kestrel::link
