@@ -29,7 +29,7 @@ VERDICTS = "accepted", "refused", "unknown", "rejected"
 DEADLINE_MS = 10
 STREAM = f"""
 [[stream]]
-name = "radio-1.command"
+name = "radio-1.uplink"
 sender = "radio-1"
 class = "control"
 bytes = 8
@@ -129,7 +129,7 @@ def check(given: argparse.Namespace, number: int, vehicle: Vehicle) -> tuple[Cou
 
     folder = given.out / f"fleet/vehicle-{number + 1:03}"
     logged = {
-        one["data"]: one["pos"] for one in lines("log", folder) if one.get("stream") == "radio-1.command"
+        one["data"]: one["pos"] for one in lines("log", folder) if one.get("stream") == "radio-1.uplink"
     }
     counted: Counter[str] = Counter()
     counts: dict[int, int] = {}
