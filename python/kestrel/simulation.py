@@ -17,12 +17,14 @@ from pathlib import Path
 from types import TracebackType
 from typing import Any
 
+from kestrel import _core
 from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
 Value = str | bytes | int | float | bool | Sequence[str] | Mapping[str, str | float]
 
 INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
+LONGEST_NS = 10**17  # of a run
 WIND_UP = signal.SIGUSR1  # asks for that, however often it is sent
 
 
@@ -221,7 +223,9 @@ class Simulation:
         """Says so on standard error if the fault had no effect."""
         if self._time_us is None:
             self.status()
-        answer = "".join(_lines("inject", self.folder, *fault.pairs()))
+            answer = "".join(_lines("inject", self.folder, *fault.pairs()))
+        else:
+            answer = self._ask(_core.inject, "\n".join(fault.pairs())) + "\n"
         if " had no effect: " in answer:
             print(f"kestrel: {answer}", end="", file=sys.stderr)
 
@@ -236,7 +240,7 @@ class Simulation:
     def step(self, seconds: float) -> float:
         """Lets that much vehicle time pass, and returns the vehicle time in seconds."""
         self._hold()
-        self._step(str(seconds))
+        self._step(round(seconds * 1e9))
         return self._hold() / 1e6
 
     def wait_for(
@@ -265,18 +269,24 @@ class Simulation:
             if not self._held or self._hold() >= end_us:
                 when = f"by {end_us / 1e6} s" if self._held else "before the run ended"
                 raise TimeoutError(f"no such message of {stream} came {when}; the last was {last}")
-            self._step(f"--to={end_us / 1e6}", f"--until={stream}", *([f"--node={node}"] if node else []))
+            self._step(1000 * end_us, False, stream, node or "")
 
     def _hold(self) -> int:
         """Returns the vehicle time in microseconds."""
         if self._time_us is None:
             self.status()
-            self._step("0")
+            self._step(0)
         assert self._time_us is not None
         return self._time_us
 
-    def _step(self, *arguments: str) -> None:
-        *messages, stop = _lines("step", self.folder, *arguments)
+    def _ask(self, request: Callable[..., str], *arguments: object) -> str:
+        try:
+            return request(os.fsencode(self.folder), *arguments)
+        except RuntimeError as error:
+            raise KestrelError(f"{self.folder}: {error}") from None
+
+    def _step(self, time_ns: int, from_now: bool = True, until: str = "", node: str = "") -> None:
+        *messages, stop = self._ask(_core.step, min(time_ns, LONGEST_NS), from_now, until, node).split("\n")
         self._unseen = deque(map(json.loads, messages))
         self._held = stop.startswith("stopped")
         self._time_us = round(float(stop.split()[-2]) * 1e6)

@@ -2,15 +2,16 @@
 
 #include "cli/bus_address.hpp"
 #include "cli/run_arguments.hpp"
+#include "link/acceptor.hpp"
+#include "link/step_request.hpp"
 #include "os/output.hpp"
-#include "sim/brake.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 // The answer comes when the run has got there, however long that takes.
-int request_step(const std::string& address, const sim::StepRequest& request) {
+int request_step(const std::string& address, const link::StepRequest& request) {
   os::outlive_output();
   const link::Hello hello{.role = link::Role::step, .token = bus_token(), .text = request.text()};
   try {
@@ -35,7 +36,7 @@ class StepCommand final : public Command {
   int run() override {
     if (seconds_ && to_s_) throw vehicle::InputError("give SECONDS or --to, not both");
     if (!node_.empty() && until_.empty()) throw vehicle::InputError("--node needs --until");
-    sim::StepRequest request{.from_now = !to_s_, .until = until_, .node = node_};
+    link::StepRequest request{.from_now = !to_s_, .until = until_, .node = node_};
     if (to_s_) {
       request.time = time_argument(*to_s_, "--to");
     } else if (seconds_ || until_.empty()) {

@@ -42,7 +42,10 @@ Apids::Apids(const vehicle::Vehicle& vehicle)
   };
   static_assert(kMaxStreams <= kOutcomeApid);
   give([&](StreamId id) { return vehicle.streams[id].apid; });
-  give([](StreamId id) { return int{id}; });
+  give([&](StreamId id) {
+    return static_cast<int>(
+        std::ranges::count_if(std::span(vehicle.streams).first(id), &vehicle::Stream::is_declared));
+  });
   give([&](StreamId) {
     return static_cast<int>(std::ranges::find(streams_, std::optional<StreamId>()) - streams_.begin());
   });

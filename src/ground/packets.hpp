@@ -14,7 +14,8 @@ inline constexpr Apid kNoApid = kOutcomeApid + 1;  // that of idle packets
 inline constexpr std::size_t kPrimaryHeaderBytes = 6;
 inline constexpr std::size_t kTelemetryHeaderBytes = kPrimaryHeaderBytes + 16;
 
-// Which stream has which APID. One that the file gives none has its number, or else the lowest that is free.
+// Which stream has which APID. One that the file gives none has its place in the file, or else the lowest
+// that is free.
 class Apids {
  public:
   explicit Apids(const vehicle::Vehicle& vehicle);

@@ -79,7 +79,7 @@ class Station {
     for (std::string name; std::getline(lines, name);) {
       const std::size_t place = relays_.size();
       relays_.emplace_back(loop_, options_.folder / name,
-                           place == 0 ? std::move(first) : commands_.plus(place).listen(),
+                           place == 0 ? std::exchange(first, os::Fd()) : commands_.plus(place).listen(),
                            ground_.plus(place));
     }
     require_no_loop(relays_.size());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <sstream>
+#include <utility>
 
 #include "ground/packets.hpp"
 #include "ground/xtce_layout.hpp"

@@ -2,17 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-#include <sstream>
-
+#include "link/step_request.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/shell.hpp"
 
 namespace kestrel::sim {
-
-std::string StepRequest::text() const {
-  return fmt::format("{}{}\n{}\n{}", from_now ? "+" : "", time.count(), until, node);
-}
 
 bool Brake::holds(link::Acceptor& acceptor, Simulation& simulation) {
   const Nanos now = simulation.vehicle_time();
@@ -33,15 +27,8 @@ void Brake::look_out(Nanos now) {
 
 void Brake::take(link::Client client, Simulation& simulation) {
   const Nanos now = simulation.vehicle_time();
-  std::istringstream lines(client.hello.text);
-  std::string text;
-  std::string until;
-  std::string node;
-  for (std::string* line : {&text, &until, &node}) std::getline(lines, *line);
-  const bool from_now = text.starts_with('+');
-  std::int64_t count = -1;
-  std::from_chars(text.data() + (from_now ? 1 : 0), text.data() + text.size(), count);
-  const Nanos target = std::min(std::min(Nanos{count}, kNever) + (from_now ? now : Nanos{0}), kNever);
+  const auto [time, from_now, until, node] = link::StepRequest::from(client.hello.text);
+  const Nanos target = std::min(time + (from_now ? now : Nanos{0}), kNever);
   if (target < now) {
     return client.answer(
         {.error =

@@ -7,16 +7,6 @@
 
 namespace kestrel::sim {
 
-struct StepRequest {
-  Nanos time = kNever;  // kNever lets the run go on
-  bool from_now = false;
-  std::string until{};  // a stream, whose next delivery ends the step sooner
-  std::string node{};   // that must have made it, if any
-
-  // For a greeting.
-  [[nodiscard]] std::string text() const;
-};
-
 class Brake {
  public:
   explicit Brake(Nanos stop_at) : stop_at_(stop_at) {}

@@ -16,7 +16,7 @@ class Replay {
   void follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle);
   // Something has happened that no command can repeat.
   void roughen() { rough_ = true; }
-  // The journal has sends that are not among the intrusions. True if that is news.
+  // The journal has injections that are not among the intrusions. True if that is news.
   bool rely_on_journal() { return !std::exchange(needs_journal_, true); }
   // While it is short, it needs only the input files, and after that only the folder.
   // It ends in a comment if no command can give the very same history.

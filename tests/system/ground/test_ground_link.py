@@ -179,6 +179,10 @@ def test_a_bunch_is_spaced_to_the_rate_for_a_second_at_most(kestrel, history_of,
     assert [line["data"][:2] for line in submits] == [f"{count:02x}" for count in range(51)]
     assert history_of(out, "--event", "submit", "--stream", "ping")[0]["t"] == 0
     assert summary_of(out)["share_judged"] == 1
+    # So many are journalled all at once by a replay, which must itself replay.
+    kestrel("replay", out, "--out", out.with_name("again"))
+    kestrel("replay", out.with_name("again"), "--out", out.with_name("third"))
+    kestrel("diff", out, out.with_name("third"))
 
 
 def test_a_killed_bus_leaves_unknowns_and_its_resume_replays(kestrel, start, ground, out, tmp_path):

@@ -158,6 +158,7 @@ def test_a_plain_device_is_commanded_and_heard_through_either_gateway(linked, hi
         segment=[{"name": "wheels", "bitrate": 500_000, "gateways": ["b", "c"]}],
     )
     assert list(xtce.containers) == ["CCSDSPacket", "outcome", "speed", "torque"]
+    assert [values["PKT_APID"] for name, values in packets if name == "torque"] == [1]
     readings = history_of(tmp_path / "run", "--node", "b", "--event", "deliver", "--stream", "speed")
     assert [(values["PKT_APID"], values["data"].hex()) for name, values in packets if name == "speed"] == [
         (7, line["data"]) for line in readings
