@@ -33,6 +33,7 @@ class Decoder {
   [[nodiscard]] bool done() const { return count_ == content_end_ + can::kCrcBits && !run_.stuff_bit_due(); }
   [[nodiscard]] bool crc_matches() const { return crc_ == 0; }
   [[nodiscard]] const can::Frame& frame() const { return frame_; }
+  bool operator==(const Decoder&) const = default;
 
  private:
   static constexpr int kIdeBit = 13;
