@@ -1,6 +1,7 @@
 #include "link/hands.hpp"
 
 #include "link/helper.hpp"
+#include "link/pinned_disk.hpp"
 
 namespace kestrel::link {
 
@@ -21,10 +22,15 @@ class Hands::Hand {
   void give(const Errand& errand) { helper_.give(errand); }
 
  private:
+  // For the length of a sync, since a core that has halted is slow to wake.
+  static std::function<bool()> stay_awake() {
+    return [spin = Spin()]() mutable { return spin.give_way(); };
+  }
+
   void take_turn(const Errand& errand) {
     Answer& answer = all_.answers_[errand.node];
     try {
-      answer.reply = feeder_.take_turn(errand.node, *errand.software, errand.turn, log_, {});
+      answer.reply = feeder_.take_turn(errand.node, *errand.software, errand.turn, log_, stay_awake());
     } catch (...) {
       answer.failure = std::current_exception();
     }
@@ -33,6 +39,7 @@ class Hands::Hand {
   }
 
   bool pass_time(Spin& spin) {
+    const WhileSyncing waiting(stay_awake());
     if (!feeder_.feed()) return spin.pause();
     spin = {};
     return true;
