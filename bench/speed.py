@@ -68,6 +68,18 @@ def one_vehicle(bench: Bench) -> Iterator[str]:
     yield f"in-process, one core: {bench.run(1, 'run', KESTREL_9, MISSION, '--in-process')['speed']:.1f}x"
 
 
+def several_cores(bench: Bench) -> Iterator[str]:
+    for cores in 2, 3, 4:
+        apart = bench.run(cores, "run", KESTREL_9, MISSION)["speed"]
+        together = bench.run(cores, "run", KESTREL_9, MISSION, "--in-process")["speed"]
+        yield f"{cores} cores: processes {apart:.1f}x, in-process {together:.1f}x"
+
+
+def adversary(bench: Bench) -> Iterator[str]:
+    wall = bench.seconds(1, "adversary", KESTREL_9, "--climbs", 2, "--steps", 200, "--jobs", 1)
+    yield f"adversary, 2 climbs of 200 steps, one core: {wall:.2f} s"
+
+
 def fleets(bench: Bench) -> Iterator[str]:
     for vehicles, cores in ((20, 8), (20, 4)):
         run = bench.run(cores, "fleet", KESTREL_9, MISSION, "--vehicles", vehicles)
@@ -145,7 +157,8 @@ def programs(bench: Bench) -> Iterator[str]:
     for language, command in commands.items():
         line = f"program = {json.dumps(list(map(str, command)))}"
         vehicle.write_text(KESTREL_9.read_text().replace("[[node]]", f"[[node]]\n{line}"))
-        yield f"{language} programs, one core: {bench.run(1, 'run', vehicle, MISSION)['speed']:.2f}x"
+        one, four = (bench.run(cores, "run", vehicle, MISSION)["speed"] for cores in (1, 4))
+        yield f"{language} programs: one core {one:.2f}x, four {four:.2f}x"
 
 
 def hard_loads(bench: Bench) -> Iterator[str]:
@@ -178,6 +191,8 @@ def many_streams(bench: Bench) -> Iterator[str]:
 
 PARTS = {
     "one": one_vehicle,
+    "several-cores": several_cores,
+    "adversary": adversary,
     "fleets": fleets,
     "large-fleet": large_fleet,
     "lag": lag,
