@@ -17,13 +17,15 @@ namespace kestrel::sim {
 namespace {
 
 void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
-                  const deploy::Deployment& deployment, NodeSet debugged) {
+                  const deploy::Deployment& deployment, const RunOptions& options) {
   try {
     auto [channel, welcome] =
         link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token});
-    link::Launcher(std::move(channel), attachment.for_nodes(welcome.node_key), setup, deployment, {},
-                   debugged)
-        .serve();
+    link::Launcher launcher(std::move(channel), attachment.for_nodes(welcome.node_key), setup, deployment, {},
+                            options.debugged);
+    if (options.pin && options.nodes == Nodes::shared_memory && setup.vehicle.programmed_nodes() != 0)
+      launcher.loading_cores = SpareCores::for_loading(options.cores);
+    launcher.serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
   }
@@ -128,7 +130,7 @@ int run(const Job& job, const RunOptions& options) {
   os::Child bus("bus", bus_body);
   bus_pid = bus.pid();
   acceptor.reset();
-  launch_nodes(attachment, setup, *deployment, options.debugged);
+  launch_nodes(attachment, setup, *deployment, options);
   const int status = bus.wait();
   bus_pid = 0;
   return exit_status_of(status, held);

@@ -8,6 +8,20 @@
 #include <sstream>
 
 namespace kestrel::sim {
+namespace {
+
+// Those are the likeliest to share a cache with it.
+std::vector<int> nearest_others(std::vector<int> cores, int own) {
+  std::erase(cores, own);
+  std::ranges::stable_sort(cores, {}, [own](int core) { return std::abs(core - own); });
+  return cores;
+}
+
+int most_for(const SpareCores::Options& options) {
+  return options.count != 0 ? options.count : SpareCores::kMostUseful;
+}
+
+}  // namespace
 
 std::vector<link::Share> share_out(NodeSet nodes, std::span<const std::uint64_t> turns,
                                    std::span<const int> cores) {
@@ -27,8 +41,16 @@ std::vector<link::Share> share_out(NodeSet nodes, std::span<const std::uint64_t>
   return shares;
 }
 
-SpareCores::SpareCores(Options options, NodeSet nodes) : options_(std::move(options)), nodes_(nodes) {
-  if (options_.count == 0) last_look_ = read_idleness();
+std::vector<int> SpareCores::for_loading(const Options& options) {
+  if (options.allowed.size() < 2) return {};
+  if (const Idleness now = read_idleness();
+      options.count == 0 && 2 * now.runnable > std::ssize(now.cores) + 2)
+    return {};
+  std::vector<int> cores{::sched_getcpu()};
+  for (const int core : nearest_others(options.allowed, cores.front())) {
+    if (std::ssize(cores) < most_for(options) && try_to_claim(core)) cores.push_back(core);
+  }
+  return cores;
 }
 
 SpareCores::~SpareCores() {
@@ -51,12 +73,9 @@ SpareCores::Idleness SpareCores::read_idleness() {
   return seen;
 }
 
-// The nearest first, which are the likeliest to share a cache with it.
 std::vector<int> SpareCores::claim_others(int own) {
-  std::vector<int> others = options_.allowed;
-  std::erase(others, own);
-  std::ranges::stable_sort(others, {}, [own](int core) { return std::abs(core - own); });
-  int wanted = std::min(std::popcount(nodes_), (options_.count != 0 ? options_.count : kMostUseful) - 1);
+  std::vector<int> others = nearest_others(options_.allowed, own);
+  int wanted = std::min(std::popcount(nodes_), most_for(options_) - 1);
   if (options_.count == 0) {
     const Idleness before = std::exchange(last_look_, read_idleness());
     constexpr Nanos kRounding = std::chrono::milliseconds(10);
@@ -107,7 +126,10 @@ void SpareCores::attend(const Engine& engine, link::Crew& crew) {
     return;
   }
   const Spreading::Reading now{link::WallClock::now().time_since_epoch(), engine.now()};
-  if (!spreading_) spreading_.emplace(now);
+  if (!spreading_) {
+    spreading_.emplace(now);
+    last_look_ = read_idleness();
+  }
   const Spreading::Advice advice = spreading_->advise(now);
   if (advice == Spreading::Advice::gather) gather(crew);
   if (advice == Spreading::Advice::spread)
@@ -115,7 +137,8 @@ void SpareCores::attend(const Engine& engine, link::Crew& crew) {
 }
 
 void SpareCores::report(std::map<std::string, std::uint64_t>& counters) const {
-  if (most_cores_ > 1) counters["cores"] = most_cores_;
+  // Otherwise it would depend on the load, and only a summary's wall time may.
+  if (options_.count != 0 && most_cores_ > 1) counters["cores"] = most_cores_;
 }
 
 }  // namespace kestrel::sim

@@ -23,7 +23,10 @@ class SpareCores {
     int count = 0;  // with the bus's own, whether or not they are idle. With 0, as many as are.
   };
 
-  SpareCores(Options options, NodeSet nodes);
+  // This thread's own, and a few that are probably idle. Nothing spins there, so a wrong guess costs little.
+  static std::vector<int> for_loading(const Options& options);
+
+  SpareCores(Options options, NodeSet nodes) : options_(std::move(options)), nodes_(nodes) {}
   SpareCores(const SpareCores&) = delete;
   SpareCores& operator=(const SpareCores&) = delete;
   ~SpareCores();
