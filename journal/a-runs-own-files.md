@@ -21,9 +21,13 @@ Programs may write their results in the working directory, so what a run has wri
 At first the campaign's trial start of the programs stayed in the real directory, so that a program could signal through it. That was wrong: every run then found the files of that start,
 and a bug in a first boot passed every seed. The limit was also 256 entries at first, and `os.walk` does not enter the link that stood for a larger folder.
 
-That has a price. A program can no longer signal to an outside process through a relative path, and the check that first showed the changed program does just that.
-It now waits for a file that it never sees, and passes only with absolute paths. One design would serve both, and is not built: make the trial start in the real directory, and if that
-changes the directory, fly each seed that passes a second time, from a copy that was taken before.
+That had a price. A program could no longer signal to an outside process through a relative path, and the check that first showed the changed program does just that. It waited for a file that it never saw.
+
+| option | verdict |
+| --- | --- |
+| Make the trial start in the real directory, and fly each seed that passes again from an earlier copy | Not built. It doubles the runs, and leaves the first boot's files where a saved failure is replayed. |
+| Make it there, and then undo it | Nothing says which process wrote a file, so the other's answer would be undone too. |
+| **Keep it in a copy, and after two seconds link each folder's new files into the other** | Taken. The links to the copy go when the start ends, so the runs find only what others wrote. No run follows another campaign's links. |
 
 ## Programs that change
 

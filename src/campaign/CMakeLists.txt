@@ -1,4 +1,4 @@
-kestrel_folder(campaign kestrel_sim kestrel_shard kestrel_analysis kestrel_adversary kestrel_junit kestrel_provenance kestrel_pool xxhash)
+kestrel_folder(campaign kestrel_sim kestrel_branch kestrel_shard kestrel_analysis kestrel_adversary kestrel_junit kestrel_provenance kestrel_pool xxhash)
 
 # A program of its own, because it replaces can::fragile.
 if(BUILD_TESTING)

@@ -2,30 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
-
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::campaign {
 namespace {
 
-// The reverse of as_ranges(), for at most that many.
-void add_ranges(const std::string& text, std::uint64_t count, std::set<std::uint64_t>& numbers) {
-  std::istringstream words(text);
-  for (std::uint64_t first = 0; words >> first;) {
-    std::uint64_t last = first;
-    if (words.peek() == '-') words.ignore() >> last;
-    for (; first <= last && count > 0; --count) numbers.insert(first++);
-  }
-}
-
 // What decides a seed's run, apart from the programs and Kestrel itself, which are what is being compared.
 Json draw_of(const Json& plan) {
   Json draw = Spec{};  // for what an earlier release lacked
   draw.update(plan);
-  for (const char* key :
-       {"first_seed", "seeds", "vehicle_dir", "vehicle_sha256", "scenario_sha256", "program_sha256"})
+  for (const char* key : {"first_seed", "seeds", "vehicle_dir", "vehicle_sha256", "scenario_sha256",
+                          "program_sha256", "no_branch"})
     draw.erase(key);
   return draw;
 }
@@ -39,14 +27,9 @@ Json as_ranges_by_check(const std::map<std::string, std::vector<std::uint64_t>>&
 }  // namespace
 
 std::string as_ranges(const std::vector<std::uint64_t>& numbers) {
-  std::vector<std::string> ranges;
-  for (auto first = numbers.begin(); first != numbers.end();) {
-    auto last = first;
-    while (last + 1 != numbers.end() && last[1] == *last + 1) ++last;
-    ranges.push_back(last == first ? std::to_string(*first) : fmt::format("{}-{}", *first, *last));
-    first = last + 1;
-  }
-  return fmt::to_string(fmt::join(ranges, " "));
+  RunSet set;
+  for (const std::uint64_t number : numbers) set.add(number);
+  return set.text();
 }
 
 std::string abridged(const std::string& ranges) {
@@ -63,13 +46,17 @@ Baseline::Baseline(const std::filesystem::path& path, const Spec& spec) {
     const Json summary = Json::parse(vehicle::read_text(file));
     const Json& plan = summary.at("plan");
     if (draw_of(plan) == draw_of(spec) && summary.at("missing_shards").empty()) {
-      first_ = spec.exhaustive ? 0 : plan.at("first_seed").get<std::uint64_t>();
-      runs_ = summary.at("runs");
+      const std::uint64_t first = spec.exhaustive ? 0 : plan.at("first_seed").get<std::uint64_t>();
+      runs_ = summary.value("finished_seeds", RunSet(first, summary.at("runs")));
     }
     for (const auto& [check, group] : summary.at("failures").items()) {
       for (const Json& column : group) {
-        if (column.contains("runs")) add_ranges(column["runs"], column.at("count"), failed_[check]);
+        if (column.contains("runs")) failed_[check] += column["runs"];
       }
+    }
+    const Json marks = summary.value("marks", Json::object());
+    for (const auto& [name, mark] : marks.items()) {
+      if (mark.is_object() && mark.at("reached") != 0 && runs_.size() != 0) marks_.insert(name);
     }
   } catch (const Json::exception&) {
     throw vehicle::InputError(fmt::format("--baseline: {} is not a campaign's summary", file.string()));
@@ -78,37 +65,41 @@ Baseline::Baseline(const std::filesystem::path& path, const Spec& spec) {
 
 bool Baseline::is_new(const std::string& check, std::uint64_t number) const {
   const auto earlier = failed_.find(check);
-  return earlier == failed_.end() || (number - first_ < runs_ && !earlier->second.contains(number));
+  return earlier == failed_.end() || (runs_.contains(number) && !earlier->second.contains(number));
 }
 
 Json Baseline::compare(const Suite& suite, const Tally& tally) const {
-  std::map<std::string, std::set<std::uint64_t>> left = failed_;
+  std::map<std::string, RunSet> failing;
   std::map<std::string, std::vector<std::uint64_t>> added;
   std::set<std::string> new_checks;
   std::set<std::uint64_t> new_runs;
   for (const Failure& failure : tally.failures) {
     const std::uint64_t number = suite.number_of(failure.run);
-    left[failure.group()].erase(number);
+    failing[failure.group()].add(number);
     if (!is_new(failure.group(), number)) continue;
     added[failure.group()].push_back(number);
     new_runs.insert(number);
     if (!failed_.contains(failure.group())) new_checks.insert(failure.group());
   }
   std::map<std::string, std::vector<std::uint64_t>> cured;
-  const std::uint64_t from = std::max(first_, suite.number_of(0));
-  // A run of a missing shard has cured nothing.
-  const std::uint64_t to = tally.runs == suite.size()
-                               ? std::max(from, std::min(first_ + runs_, suite.number_of(suite.size())))
-                               : from;
-  for (const auto& [check, numbers] : left) {
-    for (auto number = numbers.lower_bound(from); number != numbers.lower_bound(to); ++number)
-      cured[check].push_back(*number);
+  // A run that was not flown has cured nothing.
+  const RunSet same = runs_.common_with(tally.finished.shifted(suite.number_of(0)));
+  for (const auto& [check, numbers] : failed_) {
+    numbers.common_with(same).for_each([&, check = check](std::uint64_t number) {
+      if (!failing[check].contains(number)) cured[check].push_back(number);
+    });
   }
-  return {{"same_runs", to - from},
-          {"new_failed_runs", new_runs.size()},
-          {"new_checks", new_checks},
-          {"new", as_ranges_by_check(added)},
-          {"cured", as_ranges_by_check(cured)}};
+  std::set<std::string> lost_marks = marks_;
+  for (const auto& [name, mark] : tally.around) {
+    if (mark.reached != 0) lost_marks.erase(name);
+  }
+  Json comparison{{"same_runs", same.size()},
+                  {"new_failed_runs", new_runs.size()},
+                  {"new_checks", new_checks},
+                  {"new", as_ranges_by_check(added)},
+                  {"cured", as_ranges_by_check(cured)}};
+  if (suite.is_aimed()) comparison["lost_marks"] = lost_marks;
+  return comparison;
 }
 
 std::string comparison_text(const Json& comparison, std::string_view unit) {
@@ -122,6 +113,8 @@ std::string comparison_text(const Json& comparison, std::string_view unit) {
   }
   for (const auto& [check, runs] : comparison["cured"].items())
     text += fmt::format("  cured  {}, {}s {}\n", check, unit, abridged(runs));
+  for (const std::string name : comparison.value("lost_marks", Json::array()))
+    text += fmt::format("  NEW    {:?} is no longer reached\n", name);
   return text;
 }
 

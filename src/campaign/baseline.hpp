@@ -26,10 +26,9 @@ class Baseline {
   [[nodiscard]] Json compare(const Suite& suite, const Tally& tally) const;
 
  private:
-  // Of those that it drew as this campaign does.
-  std::uint64_t first_ = 0;
-  std::uint64_t runs_ = 0;
-  std::map<std::string, std::set<std::uint64_t>> failed_;  // the runs' numbers, by check
+  RunSet runs_;                           // the numbers of those that it drew as this campaign does
+  std::map<std::string, RunSet> failed_;  // the runs' numbers, by check
+  std::set<std::string> marks_;           // that those aimed at, and reached
 };
 
 std::string comparison_text(const Json& comparison, std::string_view unit);

@@ -53,6 +53,11 @@ class BoundedMixer {
     return std::move(scenario_);
   }
 
+  std::vector<Fault> episode() {
+    add_episode();
+    return std::move(scenario_.faults);
+  }
+
  private:
   [[nodiscard]] bool crashes_only() const { return limits_.faults != FaultModel::all; }
 
@@ -192,6 +197,11 @@ vehicle::Scenario bounded_scenario(const vehicle::Vehicle& vehicle, const vehicl
                                    const Kinds& kinds, std::optional<Nanos> duration,
                                    vehicle::Random& random) {
   return BoundedMixer(vehicle, limits, kinds, random).mix(duration);
+}
+
+std::vector<Fault> bounded_episode(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits,
+                                   const Kinds& kinds, vehicle::Random& random) {
+  return BoundedMixer(vehicle, limits, kinds, random).episode();
 }
 
 }  // namespace kestrel::campaign

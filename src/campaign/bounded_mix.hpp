@@ -20,5 +20,8 @@ Kinds kinds_inside(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits
 vehicle::Scenario bounded_scenario(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits,
                                    const Kinds& kinds, std::optional<Nanos> duration,
                                    vehicle::Random& random);
+// One episode of such a scenario, with failed nodes first. Its faults keep inside wherever they are put.
+std::vector<vehicle::Fault> bounded_episode(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits,
+                                            const Kinds& kinds, vehicle::Random& random);
 
 }  // namespace kestrel::campaign

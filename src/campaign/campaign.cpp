@@ -96,24 +96,40 @@ Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& f
   auto shown = began;
   std::size_t batches = 0;
   Tally sum;
-  Pace pace(ledger.pending().size());
+  const auto is_whole = [&](std::uint64_t batch, const Json& result) {
+    const auto [first, end] = suite.runs_of(batch);
+    return result.at("runs") == end - first;
+  };
+  std::vector<std::uint64_t> pending;
+  for (const auto& [batch, result] : ledger.results()) {
+    if (!is_whole(batch, result)) pending.push_back(batch);
+  }
+  pending.insert(pending.end(), ledger.pending().begin(), ledger.pending().end());
+  std::size_t whole = 0;
+  const Deadline deadline = options.workforce.deadline;
+  Pace pace(pending.size());
   std::optional<HeadStart> head_start;
-  if (options.workforce.pool && ledger.pending().size() >= HeadStart::kLeastBatches)
+  if (options.workforce.pool && pending.size() >= HeadStart::kLeastBatches)
     head_start.emplace(suite, options, folder);
   const auto on_batch = [&](std::uint64_t batch, const Json& result) {
     held.require_in_place();
     refuse_if_changed(result.at("changed_program"));
-    ledger.record(batch, result);
+    is_whole(batch, result) ? ledger.record(batch, result) : ledger.record_cut_short(batch, result);
+    whole += is_whole(batch, result) ? 1 : 0;
     if (head_start) head_start->follow(ledger.results());
     sum += result;
     const auto now = std::chrono::steady_clock::now();
-    if (++batches < ledger.pending().size() && now - shown < period) return;
+    if (++batches < pending.size() && now - shown < period) return;
     shown = now;
-    fmt::print(stderr, "{:3}%  {} runs, {} failed, {:.2f} vehicle-hours in {:.1f} s{}\n",
-               100 * batches / ledger.pending().size(), sum.runs, sum.failed_runs, sum.hours(),
-               Seconds(now - began).count(), pace.time_left(ledger.pending().size() - batches));
+    const double by_time = deadline ? std::min(Seconds(now - began) / Seconds(*deadline - began), 1.0) : 0;
+    const auto percent =
+        std::max(100 * batches / pending.size(), static_cast<std::size_t>(std::max(100 * by_time, 0.0)));
+    fmt::print(stderr, "{:3}%  {} runs, {} failed, {:.2f} vehicle-hours in {:.1f} s{}\n", percent, sum.runs,
+               sum.failed_runs, sum.hours(), Seconds(now - began).count(),
+               deadline ? "" : pace.time_left(pending.size() - batches));
   };
-  options.workforce.run_batches(suite, standing, ledger.pending(), folder, on_batch);
+  options.workforce.run_batches(suite, standing, pending, folder, on_batch);
+  if (whole < pending.size()) ledger.record_time_up();
   return sum_of(ledger.results());
 }
 

@@ -79,24 +79,31 @@ bool was_killed_from_outside(int status) {
 
 }  // namespace
 
-Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) {
+void limit_process(std::chrono::seconds limit) {
+  set_limit(RLIMIT_CPU, limit.count());
+  set_limit(RLIMIT_CORE, 0);
+#ifndef __SANITIZE_ADDRESS__  // which reserves terabytes
+  set_limit(RLIMIT_DATA, rlim_t{3} << 30);
+#endif
+}
+
+void allow_programs_their_memory() { set_limit(RLIMIT_DATA, RLIM_INFINITY); }
+
+Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit, int most_tries) {
   for (int tries = 1;; ++tries) {
     Worker child([&] {
-      set_limit(RLIMIT_CPU, limit.count());
-      set_limit(RLIMIT_CORE, 0);
-#ifndef __SANITIZE_ADDRESS__  // which reserves terabytes
-      set_limit(RLIMIT_DATA, rlim_t{3} << 30);
-#endif
+      limit_process(limit);
       return work();
     });
     const int status = child.process().wait();
-    if (!was_killed_from_outside(status) || tries == kTriesIfDisturbed) return child.outcome(status);
+    if (!was_killed_from_outside(status) || tries == most_tries) return child.outcome(status);
   }
 }
 
 void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
                           const std::function<Json(std::uint64_t)>& work,
-                          const std::function<void(std::uint64_t, const Json&)>& done) {
+                          const std::function<void(std::uint64_t, const Json&)>& done,
+                          const std::function<bool()>& is_over) {
   os::EventLoop loop;
   std::list<std::pair<os::EventLoop::Watch, Worker>> running;
   const auto on_end = [&](auto ended, std::uint64_t item) {
@@ -110,6 +117,7 @@ void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
   };
   for (const std::uint64_t item : items) {
     while (std::ssize(running) >= jobs) loop.run_once();
+    if (item != items.front() && is_over && is_over()) break;
     const auto next = running.emplace(running.end(), nullptr, [&] { return work(item); });
     next->first = loop.on_readable(next->second.process().descriptor(), std::bind_front(on_end, next, item));
   }

@@ -25,13 +25,20 @@ inline constexpr int kTriesIfDisturbed = 3;
 
 // The limit is on processor time, so a busy host does not look like a hang. A child that is killed from
 // outside says nothing about the work, so it is started again.
-Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit);
+Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit,
+                 int most_tries = kTriesIfDisturbed);
+// Puts the limits of such a child on this process.
+void limit_process(std::chrono::seconds limit);
+// A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
+void allow_programs_their_memory();
 
 // Up to `jobs` children at once. `done` runs in this process, in order of completion.
+// Once `is_over` says so, it starts none but the first.
 // Throws if a child dies: `work` must itself isolate whatever may crash.
 void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
                           const std::function<Json(std::uint64_t)>& work,
-                          const std::function<void(std::uint64_t, const Json&)>& done);
+                          const std::function<void(std::uint64_t, const Json&)>& done,
+                          const std::function<bool()>& is_over = {});
 
 // The cores that this process may use.
 int core_count();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "campaign/mark_report.hpp"
 #include "campaign/trial.hpp"
 #include "verify/verdict.hpp"
 
@@ -41,6 +42,8 @@ std::vector<junit::Suite> junit_suites(const shard::Json& summary,
   }
   if (was_never_fired(summary))
     suites[0].cases.push_back({"triggers", junit::Case::Outcome::failure, "in every run, one never fired"});
+  if (was_never_aimed(summary))
+    suites[0].cases.push_back({"marks", junit::Case::Outcome::failure, "no run reached any"});
   for (const std::string shard : summary.at("missing_shards"))
     suites.push_back(junit::unfinished_suite("shard " + shard));
   return suites;

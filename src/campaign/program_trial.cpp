@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
+#include "campaign/relay.hpp"
 #include "campaign/working_copy.hpp"
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
@@ -13,8 +13,6 @@
 namespace kestrel::campaign {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kRunPrefix = "running-";
 
 bool has_programs(const vehicle::Vehicle& vehicle) {
   return vehicle.plant || vehicle.programmed_nodes() != 0;
@@ -35,26 +33,30 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   return earlier;
 }
 
+fs::path make_run_folder(const fs::path& scratch) {
+  std::string folder = absolute(scratch) / fmt::format("{}XXXXXX", kRunPrefix);
+  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.c_str());
+  return folder;
+}
+
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const Scratch& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
-                   std::span<record::Observer* const> observers) {
+                   std::span<record::Observer* const> observers, const sim::OnMark& on_mark) {
   // The replay shows what the programs print.
   os::checked(::dup2(os::Fd(::open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDOUT_FILENO), "/dev/null");
-  // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
-  rlimit memory{};
-  ::getrlimit(RLIMIT_DATA, &memory);
-  memory.rlim_cur = memory.rlim_max;
-  ::setrlimit(RLIMIT_DATA, &memory);
-  std::string folder = absolute(scratch.folder) / fmt::format("{}XXXXXX", kRunPrefix);
-  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.folder.c_str());
-  const fs::path result = fs::path(folder) / "trial.json";
+  allow_programs_their_memory();
+  const fs::path folder = make_run_folder(scratch.folder);
+  const fs::path result = folder / "trial.json";
   sim::RunOptions options;
-  options.folder = fs::path(folder) / "run";
+  options.folder = folder / "run";
+  options.escort.on_mark = on_mark;
   std::optional<WorkingCopy> copy;
+  std::optional<Relay> relay;
   const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
   if (has_programs(job.vehicle)) {
-    fs::current_path(copy.emplace(fs::path(folder) / "working").path());
-    ::setenv("PWD", copy->path().c_str(), 1);
+    copy.emplace(folder / kWorkingFolder);
+    if (scratch.relayed) relay.emplace(fs::current_path(), copy->path());
+    copy->enter();
   }
   if (earlier) {
     options.nodes = sim::Nodes::in_process;
@@ -82,6 +84,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };
   const int status = sim::run(job, options);
+  relay.reset();
   const std::string text = fs::exists(result) ? vehicle::read_text(result) : "";
   if (copy && !outputs.empty()) copy->keep_changes(outputs);
   fs::remove_all(folder);

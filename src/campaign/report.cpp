@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "campaign/junit_report.hpp"
+#include "campaign/mark_report.hpp"
 #include "campaign/program_trial.hpp"
 #include "os/held_folder.hpp"
 #include "provenance/provenance.hpp"
@@ -205,6 +206,11 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
   }
   fmt::print("Excused or not, the group restarted {} times, with {} exclusions and {} misled nodes.\n",
              tally.group_restarts, tally.exclusions, tally.misled);
+  for (const auto& [why, runs] : tally.replayed)
+    fmt::print("{} runs were replayed from the start, and not branched: {}.\n", runs, why);
+  if (was_never_aimed(summary)) fmt::print("NOT TRIED: no run reached anything that --around names.\n");
+  if (tally.runs < suite.size() && summary["missing_shards"].empty())
+    fmt::print("The time was up. Finished: {}s {}.\n", suite.unit(), abridged(summary["finished_seeds"]));
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
 }
 
@@ -259,7 +265,9 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"exclusions", tally.exclusions},
                {"misled", tally.misled},
                {"faults", tally.faults},
-               {"marks", tally.marks},
+               {"rare_paths", tally.marks},
+               {"marks", suite.is_aimed() ? Json(tally.around) : Json(tally.marks)},
+               {"finished_seeds", tally.finished.shifted(suite.number_of(0))},
                {"reached", tally.reached},
                {"unfired_runs", tally.unfired_runs},
                {"judged_runs", tally.judged},
@@ -269,6 +277,11 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"missing_shards", merged.missing},
                {"compared_if_pooled", options.workforce.count_compared(suite, tally.sample)},
                {"plan", suite.spec()}};
+  if (suite.is_aimed()) {
+    summary["replayed_runs"] = tally.replayed;
+    summary["histories"] = fmt::format("{:016x}", tally.histories);
+  }
+  if (was_never_aimed(summary)) summary["programs_passed"] = false;
   if (options.baseline) summary["baseline"] = options.baseline->compare(suite, tally);
   summary.update(record::fields_of(provenance_of(suite.spec())));
   vehicle::write_text(folder / "summary.json",
@@ -296,6 +309,7 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   }
   print_table(suite, tally, promises, failures);
   print_counts("Faults scripted", tally.faults);
+  if (suite.is_aimed()) fmt::print("\n{}", marks_text(tally.around));
   if (!tally.reached.empty()) print_counts("Marks reached", tally.reached);
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
@@ -303,7 +317,8 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
     fmt::print("\n{}", pool::comparison_text(options.workforce.findings));
   print_verdict(suite, tally, summary);
   std::fflush(stdout);
-  return options.gate.passes(summary) && tally.failed_runs == 0 && !was_never_fired(summary);
+  return options.gate.passes(summary) && tally.failed_runs == 0 && !was_never_fired(summary) &&
+         !was_never_aimed(summary);
 }
 
 }  // namespace kestrel::campaign

@@ -1,6 +1,7 @@
 #include "campaign/sample.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -14,6 +15,13 @@ void add_to(Sample& sample, const Sample& more) {
   for (Specimen& specimen : sample)
     std::erase_if(specimen.situations, [&](const std::string& one) { return !met.insert(one).second; });
   std::erase_if(sample, [](const Specimen& one) { return one.situations.empty(); });
+}
+
+void SpecimenTaker::on_mark(const node::Claim& mark) {
+  const std::string_view name = mark.words();
+  events_ +=
+      XXH3_64bits_withSeed(name.data(), name.size(), pool::hash_of({.at = mark.at, .node = mark.node}));
+  situations_.insert(fmt::format("mark {}", name));
 }
 
 void SpecimenTaker::on_life(Nanos, NodeId node, std::uint32_t) { note(node, "restart"); }

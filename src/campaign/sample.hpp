@@ -2,6 +2,7 @@
 // as when its node is excluded. So the sample has the first run of each situation that any run has met.
 #pragma once
 
+#include "node/turn.hpp"
 #include "pool/trace.hpp"
 #include "record/observer.hpp"
 
@@ -23,6 +24,7 @@ class SpecimenTaker final : public record::Observer {
  public:
   explicit SpecimenTaker(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {}
 
+  void on_mark(const node::Claim& mark);
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "campaign/base.hpp"
+#include "campaign/family.hpp"
 #include "campaign/fault_choice.hpp"
 #include "campaign/placements.hpp"
 #include "campaign/provocations.hpp"
@@ -44,11 +45,21 @@ struct Spec {
   bool fd = false;     // they have CAN FD
   Provocation provoke = Provocation::none;
   bool cross_link = false;
+  Around around;  // if there are any, the faults are aimed at them
+  // Aimed runs are ordinary ones. It is off since branches are many times quicker. Turn it on for a program
+  // whose state a fork cannot copy, or to rule branching out as a cause (journal/branching-a-run.md).
+  bool no_branch = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
-                                   variations, no_random_faults, stock, fd, provoke, cross_link)
+                                   variations, no_random_faults, stock, fd, provoke, cross_link, around,
+                                   no_branch)
+
+using Deadline = std::optional<std::chrono::steady_clock::time_point>;
+inline bool has_passed(Deadline deadline) {
+  return deadline && std::chrono::steady_clock::now() >= *deadline;
+}
 
 // Throws InputError unless that name, from Suite::changed_program() or a Tally, is empty.
 void refuse_if_changed(const std::string& program);
@@ -76,7 +87,7 @@ class Suite {
   // See campaign::rehearsal_flight.
   [[nodiscard]] pool::Trace rehearsal_flight(const std::filesystem::path& scratch) const;
   // The campaign's own first start of them. An argument that changes meanwhile is taken for their output.
-  void start_programs_first(const Scratch& scratch);
+  void start_programs_first(Scratch scratch);
   // The first of their files that is no longer the one in the Spec. Empty if there is none.
   [[nodiscard]] std::string changed_program() const;
   // A job's vehicle, with its programs named as in the user's file.
@@ -88,11 +99,23 @@ class Suite {
   [[nodiscard]] std::string name_of_batch(std::uint64_t batch) const;
   // Empty unless all runs have one vehicle. Throws InputError if they are to keep to a [proof] that fails.
   [[nodiscard]] std::optional<Standing> common_standing() const;
+  // After the deadline it starts no run but its first.
   [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
-                                const std::filesystem::path& scratch) const;
+                                const std::filesystem::path& scratch, Deadline deadline = {}) const;
+  // The first, and the one after the last.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> runs_of(std::uint64_t batch) const;
+  // The seed whose values of --vary that run has.
+  [[nodiscard]] std::uint64_t varied_by(std::uint64_t run) const {
+    return is_aimed() ? Family::first_seed_of(number_of(run)) : number_of(run);
+  }
+  // That aimed run's job, without the faults that are drawn for it.
+  [[nodiscard]] sim::Job rehearsal_of(std::uint64_t run) const;
+  [[nodiscard]] bool is_aimed() const { return !spec_.around.empty(); }
   // Flies one run that has programs.
   [[nodiscard]] Specimen specimen_of(std::uint64_t run, const std::filesystem::path& scratch) const;
   [[nodiscard]] Tally trial(const sim::Job& job, const Scratch& scratch) const;
+  // Null unless the job has the campaign's one vehicle.
+  [[nodiscard]] const deploy::Deployment* deployment_for(const sim::Job& job) const;
   // The run that the job resumes, if any.
   [[nodiscard]] std::optional<sim::Job> earlier_part(const sim::Job& job) const;
   // Whether the trial's run kept to the scope.
@@ -105,10 +128,21 @@ class Suite {
   };
 
   [[nodiscard]] Drawn draw(std::uint64_t run, const Scratch& scratch) const;
-  // With its trial, during which no program's file was written.
-  [[nodiscard]] Drawn fly(std::uint64_t run, Scratch scratch) const;
+  // By run, each with its trial.
+  using Flown = std::map<std::uint64_t, Drawn>;
+  // Runs of one family. With `outputs`, what their programs write is kept.
+  [[nodiscard]] Flown fly_aimed(std::uint64_t first, std::uint64_t end, const std::filesystem::path& scratch,
+                                bool outputs, Deadline deadline) const;
+  // The first of those runs, or all if they are aimed. No program's file was written meanwhile.
+  [[nodiscard]] Flown fly(std::uint64_t first, std::uint64_t end, const std::filesystem::path& scratch,
+                          Deadline deadline) const;
+  [[nodiscard]] Tally tally_of(std::uint64_t run, const Drawn& drawn,
+                               const std::optional<Standing>& common) const;
+  // How many runs the first batch lacks.
+  [[nodiscard]] std::uint64_t batch_offset() const {
+    return is_aimed() ? Family::place_of(spec_.first_seed) : 0;
+  }
   [[nodiscard]] std::uint64_t batch_size() const;
-  [[nodiscard]] const deploy::Deployment* deployment_for(const sim::Job& job) const;
   [[nodiscard]] vehicle::Proof limits_of(const vehicle::Vehicle& vehicle) const;
   [[nodiscard]] bool draws_everything() const {
     return spec_.scope == Scope::anything && spec_.kinds == every_kind();

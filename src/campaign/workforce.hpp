@@ -14,11 +14,12 @@ struct Workforce {
   int jobs = core_count();
   std::shared_ptr<pool::Client> pool{};  // which does it all, if there is one
   std::vector<std::string> send{};       // to the pool, besides what the vehicle names
+  Deadline deadline{};                   // for starting runs
   // What it has found out about the pool's flights of programs.
   mutable std::optional<pool::Rehearsal> rehearsal{};
   mutable std::map<std::string, pool::Finding> findings{};  // by the runs' names
 
-  // `done` gets each batch's Tally once, in any order.
+  // `done` gets each batch's Tally once, in any order. At the deadline some are cut short or left out.
   void run_batches(const Suite& suite, const std::optional<Standing>& common,
                    std::span<const std::uint64_t> batches, const std::filesystem::path& scratch,
                    const std::function<void(std::uint64_t, const Json&)>& done) const;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <vector>
 
+#include "campaign/relay.hpp"
 #include "provenance/provenance.hpp"
 #include "shard/ledger.hpp"
 #include "store/run_folder.hpp"
@@ -50,6 +51,11 @@ WorkingCopy::WorkingCopy(fs::path root) : root_(std::move(root)), path_(copy_of(
   link_surroundings(fs::current_path());
 }
 
+void WorkingCopy::enter() const {
+  fs::current_path(path_);
+  ::setenv("PWD", path_.c_str(), 1);
+}
+
 void WorkingCopy::share_blank_files() { links_blank_files = true; }
 
 fs::path WorkingCopy::copy_of(const fs::path& real) const { return root_ / real.relative_path(); }
@@ -86,6 +92,7 @@ void WorkingCopy::copy_contents(const fs::path& top) {
     for (const fs::directory_entry& entry : entries) {
       std::error_code gone;
       const bool is_link = entry.is_symlink(gone);
+      if (is_link && is_relayed(entry)) continue;
       if (!is_link && entry.is_directory(gone) && may_hold_state(entry)) {
         folders.push_back(entry);
       } else if (is_link || !copy_file_of(entry)) {

@@ -13,6 +13,8 @@ class WorkingCopy {
   explicit WorkingCopy(std::filesystem::path root);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  // Makes it this process's working directory.
+  void enter() const;
   // Moves what the programs have written to that folder, in place of what it holds.
   void keep_changes(const std::filesystem::path& folder) const;
 

@@ -24,6 +24,8 @@ namespace {
 using vehicle::InputError;
 
 constexpr std::uint64_t kMostSeeds = 1'000'000'000;
+constexpr std::uint64_t kSeedsIfTimed = 1'000'000;
+constexpr int kMostMinutes = 1'000'000;
 
 class CampaignCommand : public Command {
  public:
@@ -32,7 +34,11 @@ class CampaignCommand : public Command {
         {"VEHICLE", &vehicle_,
          "A vehicle file, programs included, for every run; otherwise each seed draws its own"},
         {"SCENARIO", &scenario_, "A scenario for every run, to which the random faults are added"},
-        {"--seeds", &seeds_, "How many runs (default 1000)"},
+        {"--seeds", &seeds_, "How many runs (default 1000, or a million with --minutes)"},
+        {"--minutes", &minutes_, "Start no further run after this much wall time"},
+        {"--around", &spec_.around,
+         "Aim the faults at this mark, at all, at stream:NAME or at frame:KIND. It may be repeated"},
+        {"--no-branch", &spec_.no_branch, "With --around: fly each run from its start, and fork no program"},
         {"--seed", &first_seed_, "The first seed (default 1)"},
         {"--duration", &duration_s_,
          "Seconds of each run, filled with faults; otherwise the scenario's, or about 1.5"},
@@ -149,7 +155,15 @@ class CampaignCommand : public Command {
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);
-    spec_.seeds = seeds_.value_or(spec_.seeds);
+    if (!spec_.around.empty() && vehicle_.empty()) throw InputError("--around needs a vehicle file");
+    if (!spec_.around.empty() &&
+        (spec_.relentless || spec_.no_random_faults || spec_.any_recent || !provoke_.empty()))
+      throw InputError(
+          "--around has its own faults, and takes no --relentless, --no-random-faults, --any-recent or "
+          "--provoke");
+    if (spec_.no_branch && spec_.around.empty()) throw InputError("--no-branch needs --around");
+    if (minutes_) set_deadline(*minutes_);
+    spec_.seeds = seeds_.value_or(minutes_ && !spec_.exhaustive ? kSeedsIfTimed : spec_.seeds);
     spec_.first_seed = first_seed_.value_or(spec_.first_seed);
     if (spec_.seeds < 1 || spec_.seeds > kMostSeeds) throw InputError("--seeds must be from 1 to 10^9");
     if (duration_s_) set_duration(*duration_s_, "--duration");
@@ -163,12 +177,19 @@ class CampaignCommand : public Command {
     for (const record::Input& program : inputs_) spec_.program_sha256[program.file] = program.sha256;
     spec_.vehicle_sha256 = inputs_.emplace_back(provenance::input("vehicle", vehicle_)).sha256;
     spec_.variations = campaign::parse_variations(variations_, vehicle);
+    spec_.around = campaign::checked_around(spec_.around, vehicle);
     if (scenario_.empty()) return;
     const vehicle::Scenario base = vehicle::load_scenario(scenario_, vehicle);
     if (!duration_s_)
       set_duration(Seconds(base.duration).count(), "the scenario's duration_s, or --duration,");
     spec_.scenario = to_toml(base, vehicle);
     spec_.scenario_sha256 = inputs_.emplace_back(provenance::input("scenario", scenario_)).sha256;
+  }
+
+  void set_deadline(double minutes) {
+    if (!(minutes > 0 && minutes <= kMostMinutes))
+      throw InputError(fmt::format("--minutes must be above 0, and at most {}", kMostMinutes));
+    options_.workforce.deadline = std::chrono::steady_clock::now() + Nanos{std::llround(minutes * 60e9)};
   }
 
   void set_duration(double seconds, std::string_view source) {
@@ -188,6 +209,7 @@ class CampaignCommand : public Command {
   std::optional<std::uint64_t> seeds_;
   std::optional<std::uint64_t> first_seed_;
   std::optional<double> duration_s_;
+  std::optional<double> minutes_;
   std::vector<std::string> kinds_;
   std::string provoke_;
   bool within_bound_ = false;

@@ -16,7 +16,9 @@ namespace {
 campaign::Spec spec_of(const shard::Merged& merged) {
   try {
     shard::Json plan = merged.job.plan;
-    plan.emplace("provoke", campaign::Provocation::none);  // 0.7.0 lacked it
+    const shard::Json usual = campaign::Spec{};
+    for (const char* key : {"provoke", "around", "no_branch"})
+      plan.emplace(key, usual.at(key));  // new in 0.8
     return plan;
   } catch (const shard::Json::exception&) {
     throw vehicle::InputError("these shards are damaged, or from another release; run them again");

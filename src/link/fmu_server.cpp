@@ -25,7 +25,7 @@ void serve_fmu(const std::filesystem::path& workspace) {
                               return given;
                             }).get();
   fmu::Plant plant(setup.vehicle.plant.value(), workspace);
-  channel.send(encode(Hello{}));
+  channel.send(encode(Hello{.pid = ::getpid()}));
   serve_steps(channel, setup, stamper, plant, plant.inputs());
   plant.finish();
   std::fflush(nullptr);

@@ -11,43 +11,58 @@
 namespace kestrel::link {
 namespace {
 
-struct Letter {
-  Attachment attachment;
-  std::string node;
+struct Parcel {
+  std::function<void(Hello)> post;
   std::vector<LateState> states;
 };
 
 // Never freed, since it is read at exit.
-Letter& letter() {
-  static auto* const kLetter = new Letter;
-  return *kLetter;
+Parcel& parcel() {
+  static auto* const kParcel = new Parcel;
+  return *kParcel;
 }
 
 }  // namespace
 
 void address_late_states(const Attachment& attachment, const std::string& node) {
-  letter().attachment = attachment;
-  letter().node = node;
+  divert_late_states([attachment, node](Hello hello) {
+    hello.token = attachment.token;
+    hello.names = {node};
+    greet_bus(attachment.bus, hello);
+  });
+}
+
+void divert_late_states(std::function<void(Hello)> post) { parcel().post = std::move(post); }
+
+std::vector<node::Claim> claims_of(std::span<const LateState> states, const Asked& last) {
+  std::vector<node::Claim> claims;
+  for (const auto& [name, position, digest] : states) {
+    node::Claim& claim =
+        claims.emplace_back(node::Claim{.at = std::max(last.turn.until - last.turn.zero, Nanos{0}),
+                                        .position = position,
+                                        .digest = digest,
+                                        .life = last.life,
+                                        .node = last.node,
+                                        .kind = node::Claim::Kind::state});
+    name.copy(claim.text.data(), claim.text.size());
+  }
+  return claims;
 }
 
 void note_late_state(std::string_view name, node::Position position, std::span<const std::byte> state) {
-  letter().states.emplace_back(name.substr(0, sizeof node::Claim::text), position,
+  parcel().states.emplace_back(name.substr(0, sizeof node::Claim::text), position,
                                node::digest_of_state(state));
 }
 
 void send_late_states() try {
   // In JSON, a byte of a name can take six.
   constexpr std::size_t kMostInAHello = kLongestHello / (8 * sizeof node::Claim::text);
-  const Attachment& attachment = letter().attachment;
-  if (attachment.bus.empty()) return;  // a flatsat compares no states
-  const std::vector<LateState> states = std::exchange(letter().states, {});
+  if (!parcel().post) return;  // a flatsat compares no states
+  const std::vector<LateState> states = std::exchange(parcel().states, {});
   for (std::span rest = states; !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), kMostInAHello));
     rest = rest.subspan(some.size());
-    greet_bus(attachment.bus, {.role = Role::states,
-                               .token = attachment.token,
-                               .names = {letter().node},
-                               .states = {some.begin(), some.end()}});
+    parcel().post({.role = Role::states, .states = {some.begin(), some.end()}});
   }
 } catch (const std::exception& error) {
   node::note_stray_failure(std::string("its last states were not compared: ") + error.what());

@@ -4,6 +4,7 @@
 
 #include "link/plant_messages.hpp"
 #include "link/plant_process.hpp"
+#include "link/tree_link.hpp"
 #include "os/inheritance.hpp"
 
 namespace kestrel::link {
@@ -27,6 +28,7 @@ void serve_steps(Channel& channel, const node::Setup& setup, Stamper& stamper, n
   using namespace plant_messages;
   const vehicle::Plant& declared = setup.vehicle.plant.value();
   node::LocalPlant model(setup.vehicle, setup.seed, plant, std::move(resting));
+  if (is_in_tree()) return serve_in_tree(channel, declared, model);
   model.before_callback = [&](Nanos at) { stamper.move_to(at, 1); };
   std::vector<double> outputs(declared.values.size() - declared.inputs);
   const auto reply = [&](Nanos thrown_at, std::string_view thrown, bool is_final = true) {
@@ -62,7 +64,7 @@ void serve_steps(Channel& channel, const node::Setup& setup, Stamper& stamper, n
 
 void serve_plant(node::Plant& plant) {
   Channel channel = channel_to_bus();
-  channel.send(encode(Hello{}));
+  channel.send(encode(Hello{.pid = ::getpid()}));
   const node::Setup setup = await_setup(channel);
   Stamper stamper;
   serve_steps(channel, setup, stamper, plant, {});

@@ -26,6 +26,11 @@ std::filesystem::path log_file(const std::filesystem::path& folder, std::string 
   return folder / "logs" / (node + ".log");
 }
 
+void make_python_repeat() {
+  ::setenv("PYTHONUNBUFFERED", "1", 1);
+  ::setenv("PYTHONHASHSEED", "0", 0);  // or a set of names has another order in each run
+}
+
 ProgramLog::ProgramLog(const std::filesystem::path& file)
     : page_(checked(::memfd_create("kestrel-stamp", MFD_CLOEXEC), "memfd_create")),
       page_path_(path_to(page_)) {
@@ -51,8 +56,7 @@ void ProgramLog::connect() const {
   ::dup2(outputs_[0].inlet.get(), STDOUT_FILENO);
   ::dup2(outputs_[1].inlet.get(), STDERR_FILENO);
   ::setenv(kStampVariable, page_path_.c_str(), 1);
-  ::setenv("PYTHONUNBUFFERED", "1", 1);
-  ::setenv("PYTHONHASHSEED", "0", 0);  // or a set of names has another order in each run
+  make_python_repeat();
 }
 
 std::array<std::string, 3> ProgramLog::paths() const {

@@ -13,6 +13,9 @@ namespace kestrel::link {
 // FOLDER/logs/NODE.log
 std::filesystem::path log_file(const std::filesystem::path& folder, std::string node);
 
+// In a process that is about to become a program.
+void make_python_repeat();
+
 class ProgramLog {
  public:
   // Appends to the file. With an empty path it only passes the output on.

@@ -1,6 +1,7 @@
 // The checks that an application states for itself. The bus judges them.
 #include <xxhash.h>
 
+#include <cstring>
 #include <utility>
 
 #include "node/software.hpp"
@@ -57,7 +58,26 @@ void Software::reached(std::string_view name) {
   pass_lines();  // as for a failed check
 }
 
+// So that the bus can show a state that differs from another node's.
+void Software::tell_changes(std::string_view name, std::span<const std::byte> state) {
+  constexpr std::size_t kPiece = sizeof Claim::text;
+  auto told = states_told_.find(name);
+  if (told == states_told_.end()) told = states_told_.try_emplace(std::string(name)).first;
+  std::vector<std::byte>& last = told->second;
+  const bool resized = last.size() != state.size();
+  last.resize(state.size());
+  for (std::size_t offset = 0; offset < state.size() || (resized && offset == 0); offset += kPiece) {
+    const auto piece = state.subspan(offset).first(std::min(kPiece, state.size() - offset));
+    if (!resized && std::memcmp(piece.data(), &last[offset], piece.size()) == 0) continue;
+    std::ranges::copy(piece, std::span(last).subspan(offset).begin());
+    Claim& made =
+        claim(Claim::Kind::state_piece, {reinterpret_cast<const char*>(piece.data()), piece.size()});
+    std::tie(made.at, made.position, made.digest) = std::tuple(true_time(), offset, state.size());
+  }
+}
+
 void Software::check_state(std::string_view name, Position position, std::span<const std::byte> state) {
+  if (state.size() <= kLargestStateShown) tell_changes(name, state);
   Claim& made = claim(Claim::Kind::state, name);
   made.position = position;
   made.digest = digest_of_state(state);

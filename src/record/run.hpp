@@ -46,7 +46,7 @@ inline constexpr std::string_view kScenarioName = "scenario";
 // A node's software failed by itself, or failed a check of its own.
 struct ProgramFailure {
   Nanos at{};
-  std::string node;
+  std::string node;  // empty if states differ, and none of them can be blamed
   std::uint32_t life = 1;
   std::string cause;  // exception, signal, exit, hang, link, assertion, state or kUnfired
   std::string error;

@@ -16,6 +16,7 @@ using nlohmann::json;
 
 std::string ProgramFailure::text() const {
   if (cause == kUnfired) return error;
+  if (node.empty()) return fmt::format("Programs disagreed at {:.6f} s: {}", Seconds(at).count(), error);
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
 }
 

@@ -10,6 +10,15 @@ function showFailures({ failures, runs }) {
   byId("failures").replaceChildren(...groups);
 }
 
+function showAims(marks) {
+  const kinds = mark => Object.entries(mark.disturbed_by).map(([kind, times]) => `${words(kind)} ${count(times)}`).join(", ");
+  const cells = ([name, mark]) => [name, ...[mark.reached, mark.disturbed].map(times => (times ? count(times) : "never")),
+    count(mark.aimed_runs), count(mark.failed_runs), kinds(mark)];
+  byId("aims").parentElement.hidden = false;
+  byId("aims").replaceChildren(row("th", ["mark", "reached", "disturbed", "runs aimed", "failed", "disturbed by"]),
+    ...Object.entries(marks).map(mark => row("td", cells(mark))));
+}
+
 function showCampaign(summary, design) {
   document.title = "Campaign: Kestrel report";
   byId("title").textContent = "Campaign";
@@ -29,8 +38,9 @@ function showCampaign(summary, design) {
     "within the bound": share(summary.share_within_bound), ...upsets(summary),
   });
   showFailures(summary);
-  for (const [id, counts] of [["covered", summary.faults], ["marks", summary.marks]]) {
+  for (const [id, counts] of [["covered", summary.faults], ["marks", summary.rare_paths ?? summary.marks]]) {
     byId(id).replaceChildren(...Object.entries(counts).map(([name, times]) => row("td", [words(name), times ? count(times) : "never"])));
   }
+  if (summary.plan.around?.length) showAims(summary.marks);
   showDesign(design, design?.streams.map(({ name }) => ({ within: summary.worst_within_bound_us[name] ?? 0 })), summary);
 }

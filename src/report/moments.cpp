@@ -65,7 +65,9 @@ std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify
   }
   if (!verdict.program_failures.empty()) {
     const record::ProgramFailure& first = verdict.program_failures.front();
-    moments.push_back(moment_before("Failure of the program of " + first.node, first.at, "program failed"));
+    moments.push_back(moment_before(
+        first.node.empty() ? "Disagreement of the programs" : "Failure of the program of " + first.node,
+        first.at, "program failed"));
     moments.back().story = {first.text()};
   }
   for (std::size_t index = 0; index < vehicle.classes.size(); ++index) {

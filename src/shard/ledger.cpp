@@ -34,6 +34,7 @@ struct Contents {
   std::optional<Header> header;
   std::map<std::uint64_t, Json> results;
   std::set<std::uint64_t> finished;  // of those
+  bool time_up = false;
   std::vector<std::string> damaged;
   std::uintmax_t ended_bytes = 0;  // up to the last newline
 };
@@ -65,6 +66,8 @@ Contents read_ledger(const fs::path& path, bool header_only = false) {
         if (!input.eof() && text.find_first_not_of(" \t\r") != std::string::npos)
           contents.damaged.push_back(fmt::format("{}:{}", path.string(), number));
       } else if (contents.header) {
+        contents.time_up = line.contains("time_up");
+        if (contents.time_up) continue;
         contents.results[line.at("item")] = std::move(line.at("result"));
         if (!line.contains("cut_short")) contents.finished.insert(line.at("item").get<std::uint64_t>());
       } else {
@@ -248,6 +251,7 @@ Merged merge(std::span<const fs::path> folders) {
   std::optional<Header> first;
   std::vector<std::pair<Shard, Resumes>> resumed;
   std::set<std::uint64_t> finished;
+  std::set<int> out_of_time;
   Merged merged;
   for (const fs::path& folder : folders) {
     for (const fs::path& path : ledgers_in(folder)) {
@@ -258,6 +262,7 @@ Merged merge(std::span<const fs::path> folders) {
       expect_same(*contents.header, *first, path);
       if (std::cmp_less_equal(contents.header->shard.index, first->job.items))  // or it has no items
         resumed.emplace_back(contents.header->shard, contents.header->resumes);
+      if (contents.time_up) out_of_time.insert(contents.header->shard.index);
       finished.merge(contents.finished);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {
@@ -273,7 +278,8 @@ Merged merge(std::span<const fs::path> folders) {
     throw InputError("no shard-I-of-N.jsonl file in the folders given, or only empty or damaged ones");
   merged.job = first->job;
   for (Shard shard{1, first->shard.count}; shard.index <= shard.count; ++shard.index) {
-    if (!is_finished(merged.job, shard, finished)) merged.missing.push_back(shard.name());
+    if (!is_finished(merged.job, shard, finished) && !out_of_time.contains(shard.index))
+      merged.missing.push_back(shard.name());
   }
   for (const auto& [shard, resumes] : resumed) {
     const auto ahead = [most = resumes.most](const auto& other) { return other.second.least > most; };

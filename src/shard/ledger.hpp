@@ -73,6 +73,8 @@ class Ledger {
   void record(std::uint64_t item, const Json& result);
   // Of an item that failed, and was then cut short. It is not run afresh, but its shard stays unfinished.
   void record_cut_short(std::uint64_t item, const Json& result);
+  // The shard has had all the time that it was given, so merge() does not miss the rest.
+  void record_time_up() { append({{"time_up", true}}); }
 
  private:
   void append(const Json& line);

@@ -62,7 +62,13 @@ void Injector::arm(const std::vector<Fault>& faults) {
       schedule(fault, engine_.now() + *fault.every - -fault.at % *fault.every, random);
     }
   }
+  graft_ticket_ = engine_.draw_ticket();
   triggers_.end_boot();
+}
+
+void Injector::graft(std::span<const Fault> faults, Nanos armed_at) {
+  for (const Fault& fault : faults)
+    schedule(fault, armed_at + fault.at, {seed_, kFaultDraw, faults_scheduled_++}, false, graft_ticket_);
 }
 
 Injector::Miss Injector::inject(const Fault& fault) {
@@ -81,12 +87,14 @@ Injector::Miss Injector::inject(const Fault& fault) {
   return miss;
 }
 
-void Injector::schedule(const Fault& fault, Nanos at, vehicle::Random random, bool missed_before) {
-  engine_.at(at, [this, fault, at, random, missed_before]() mutable {
-    if (at >= cease_) return;
-    const bool missed = note(fault, strike(fault, random), missed_before);
-    if (fault.every) schedule(fault, at + *fault.every, random, missed);
-  });
+void Injector::schedule(const Fault& fault, Nanos at, vehicle::Random random, bool missed_before,
+                        std::optional<std::uint64_t> ticket) {
+  engine_.at(at, ticket ? *ticket : engine_.draw_ticket(),
+             [this, fault, at, random, missed_before]() mutable {
+               if (at >= cease_) return;
+               const bool missed = note(fault, strike(fault, random), missed_before);
+               if (fault.every) schedule(fault, at + *fault.every, random, missed);
+             });
 }
 
 void Injector::follow_trigger(const Fault& fault, vehicle::Random random) {

@@ -88,6 +88,7 @@ struct RunOptions {
     std::function<void(const record::Event&)> on_event;
     std::function<bool(Simulation&)> visit;
     std::function<bool()> has_cut_it_short = [] { return false; };
+    OnMark on_mark{};
   } escort;
   link::WallClock::time_point began = link::WallClock::now();
 };

@@ -8,6 +8,7 @@ bool MarkLog::add(const node::Claim& mark) {
   const std::string name(mark.words());
   if (counts_.size() == kMostNames && !counts_.contains(name)) return false;
   ++counts_[name];
+  if (on_mark) on_mark(mark);
   if (path_.empty()) return true;
   if (!file_.is_open()) {
     std::error_code full;  // like any log, it then lacks lines

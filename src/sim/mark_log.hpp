@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <map>
 
 #include "node/turn.hpp"
@@ -12,6 +13,8 @@ namespace kestrel::sim {
 
 // In a run's folder.
 inline constexpr const char* kMarkLog = "logs/marks.jsonl";
+
+using OnMark = std::function<void(const node::Claim&)>;
 
 class MarkLog {
  public:
@@ -25,6 +28,8 @@ class MarkLog {
   bool add(const node::Claim& mark);
   [[nodiscard]] const std::map<std::string, std::uint64_t>& counts() const { return counts_; }
   void flush() { file_.flush(); }
+
+  OnMark on_mark;  // if set, it is told of each
 
  private:
   const vehicle::Vehicle& vehicle_;

@@ -14,6 +14,7 @@ constexpr std::size_t kPositionsKept = 1 << 16;
 }  // namespace
 
 void ProgramChecks::add(const node::Claim& claim) {
+  if (claim.kind == node::Claim::Kind::state_piece) return images_.add_piece(claim);
   std::string text(claim.words());
   if (claim.kind == node::Claim::Kind::reached) {
     if (marks_.add(claim)) return;
@@ -21,7 +22,7 @@ void ProgramChecks::add(const node::Claim& claim) {
   } else if (claim.kind == node::Claim::Kind::state) {
     if (states_.size() < kMostStates || states_.contains(text)) {
       const GivenState given{text, claim.position, claim.digest, claim.at, claim.life, claim.node};
-      if (compare(states_[text], given) && file_) keep(given);
+      if (compare(states_[text], given, images_.take(text, claim.node)) && file_) keep(given);
       return;
     }
     text = fmt::format("check_state was given more than {} names", kMostStates);
@@ -30,17 +31,24 @@ void ProgramChecks::add(const node::Claim& claim) {
                                                              claim.life, "assertion", text});
 }
 
-bool ProgramChecks::compare(State& state, const GivenState& given) {
+bool ProgramChecks::compare(State& state, const GivenState& given, StateImages::Place place) {
   if (state.differed && !state.camps.contains(given.position)) return false;
   std::vector<Camp>& camps = state.camps[given.position];
   const bool first = camps.empty();
   if (const auto same = std::ranges::find(camps, given.digest, &Camp::digest); same != camps.end()) {
     same->nodes |= only(given.node);
   } else if (camps.size() < kMaxNodes) {
-    camps.push_back({given.digest, only(given.node), given.at, given.life, given.node});
+    camps.push_back({given.digest, only(given.node), given.at, given.life, given.node, place});
   }
   if (camps.size() > 1) {
-    state = {.camps = {{given.position, camps}}, .differed = true};
+    for (const Camp& camp : camps) {
+      if (state.bytes.contains(camp.digest)) continue;
+      const bool is_given = camp.digest == given.digest;
+      if (auto bytes = images_.recall(given.name, is_given ? given.node : camp.first,
+                                      is_given ? place : camp.place, camp.digest))
+        state.bytes[camp.digest] = *bytes;
+    }
+    state = {.camps = {{given.position, camps}}, .differed = true, .bytes = std::move(state.bytes)};
   } else if (state.camps.size() > kPositionsKept) {
     state.camps.erase(state.camps.begin());
   }
@@ -69,18 +77,39 @@ void ProgramChecks::rewrite_file() {
   file_.value().replace(kept);
 }
 
-// The smallest camp is the likeliest to be wrong.
+// The smallest camp is the likeliest to be wrong, but only if some other is larger than all the rest.
 record::ProgramFailure ProgramChecks::difference_in(const std::string& name, const State& state) const {
-  const auto& [position, camps] = *state.camps.begin();
-  const Camp& odd = *std::ranges::min_element(camps.rbegin(), camps.rend(), {},
-                                              [](const Camp& camp) { return std::popcount(camp.nodes); });
+  auto [position, camps] = *state.camps.begin();
+  std::ranges::sort(camps, {}, [](const Camp& camp) {
+    return std::tuple(-std::popcount(camp.nodes), std::countr_zero(camp.nodes), camp.at);
+  });
+  const auto names_of = [&](NodeSet nodes) {
+    std::vector<std::string_view> names;
+    for_each_node(nodes, [&](NodeId node) { names.push_back(vehicle_.nodes[node].name); });
+    return fmt::to_string(fmt::join(names, ", "));
+  };
+  const bool is_tie = std::popcount(camps[0].nodes) == std::popcount(camps[1].nodes);
+  const Camp& one = is_tie ? camps[0] : camps.back();
+  const Camp& other = is_tie ? camps[1] : camps[0];
+  // A node may differ from an earlier life of its own.
+  const auto label = [&](const Camp& camp) {
+    return names_of(camp.nodes) + (one.nodes == other.nodes ? fmt::format(" (life {})", camp.life) : "");
+  };
+  const std::string shown = state.bytes.contains(one.digest) && state.bytes.contains(other.digest)
+                                ? difference_text(label(one), state.bytes.at(one.digest), label(other),
+                                                  state.bytes.at(other.digest))
+                                : "";
+  if (is_tie) {
+    return {std::max(one.at, other.at), "", 0, "state",
+            fmt::format(
+                "\"{}\" at position {} is not the same in {} as in {}, and no majority says which is right{}",
+                name, position, label(one), label(other), shown)};
+  }
   NodeSet others = 0;
-  for (const Camp& camp : camps) others |= &camp != &odd ? camp.nodes : 0;
-  std::vector<std::string_view> names;
-  for_each_node(others, [&](NodeId node) { names.push_back(vehicle_.nodes[node].name); });
-  return {
-      odd.at, vehicle_.nodes[odd.first].name, odd.life, "state",
-      fmt::format("\"{}\" at position {} is not the same as in {}", name, position, fmt::join(names, ", "))};
+  for (const Camp& camp : camps) others |= &camp != &one ? camp.nodes : 0;
+  return {one.at, vehicle_.nodes[one.first].name, one.life, "state",
+          fmt::format("\"{}\" at position {} is not the same as in {}{}", name, position, names_of(others),
+                      shown)};
 }
 
 std::vector<record::ProgramFailure> ProgramChecks::failures() const {

@@ -7,6 +7,7 @@
 #include "record/run.hpp"
 #include "sim/mark_log.hpp"
 #include "sim/state_file.hpp"
+#include "sim/state_images.hpp"
 
 namespace kestrel::sim {
 
@@ -29,15 +30,17 @@ class ProgramChecks {
     Nanos at{};
     std::uint32_t life = 0;
     NodeId first = 0;
+    StateImages::Place place{};
   };
   struct State {
     std::map<protocol::Position, std::vector<Camp>>
         camps;  // once there is a difference, only at its position
     bool differed = false;
+    std::map<std::uint64_t, StateBytes> bytes{};  // of those camps, by digest, as far as they are known
   };
 
   // True if it is the first at its position.
-  static bool compare(State& state, const GivenState& given);
+  bool compare(State& state, const GivenState& given, StateImages::Place place = {});
   void keep(const GivenState& given);
   void rewrite_file();
   [[nodiscard]] record::ProgramFailure difference_in(const std::string& name, const State& state) const;
@@ -45,6 +48,7 @@ class ProgramChecks {
   const vehicle::Vehicle& vehicle_;
   std::map<std::string, State> states_;
   std::map<NodeId, record::ProgramFailure> assertions_;
+  StateImages images_;
   std::optional<StateFile> file_;
   MarkLog marks_{vehicle_};
 };

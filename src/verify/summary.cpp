@@ -351,6 +351,7 @@ std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
   } else if (!verdict.program_failures.empty()) {
     const record::ProgramFailure& first = verdict.program_failures.front();
     line = first.cause == record::kUnfired ? "A fault of the scenario was never tried."
+           : first.node.empty()            ? "The programs disagreed."
                                            : fmt::format("The program of {} failed.", first.node);
   } else if (claimed == 0) {
     line = fmt::format("{} makes none of these promises.", info.protocol);

@@ -157,7 +157,31 @@ def test_the_node_whose_state_is_the_odd_one_is_named(kestrel, heater, environme
     kestrel("run", vehicle, "--duration", 1.2, "--out", tmp_path / "run", env=environment, status=1)
     (failure,) = summary_of(tmp_path / "run")["program_failures"]
     assert (failure["node"], failure["cause"], failure["t"] // 100_000) == ("fc-a", "state", 6)
-    assert failure["error"].endswith("is not the same as in fc-b, fc-c, heater")
+    sentence, odd, usual, where = failure["error"].splitlines()
+    assert sentence.endswith("is not the same as in fc-b, fc-c, heater")
+    assert odd.split() == ["fc-a", usual.split()[-1] + "21"] and where.endswith("at byte 1, of 2 and 1")
+
+
+def test_two_states_that_differ_are_shown_and_nobody_is_blamed(kestrel, heater, environment, tmp_path):
+    """The state has changed again by the time that the bus compares it."""
+    vehicle = heater(
+        """
+        def on_view(self, view):
+            state = bytearray(5000)
+            for step in range(9):
+                state[3000:3002] = step, (step == 4) * len(self.node.name)
+                self.node.check_state("table", step, bytes(state))
+        """
+    )
+    role = 'role = "computer"\n'
+    vehicle.write_text(vehicle.read_text().replace(role, role + 'program = ["./heater.py"]\n', 1))
+    run = kestrel("run", vehicle, "--duration", 0.05, "--out", tmp_path / "run", env=environment, status=1)
+    (failure,) = summary_of(tmp_path / "run")["program_failures"]
+    sentence, one, other, where = failure["text"].splitlines()
+    assert failure["node"] == "" and "The programs disagreed." in run.stdout and failure["text"] in run.stdout
+    assert "at position 4 is not the same in fc-a as in heater" in sentence and "at byte 3001" in where
+    column = where.index("^^")
+    assert (one[column - 2 : column + 2], other[column - 2 : column + 2]) == ("0404", "0406")
 
 
 def test_the_signals_page_finds_its_planted_bug_and_blames_no_sound_program(

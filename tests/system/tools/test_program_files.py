@@ -1,9 +1,12 @@
 """A verdict is on the programs that it names, and no run sees the files of another."""
 
 import hashlib
+import os
 import shutil
+import subprocess
 
 import pytest
+from running import eventually
 from runs import summary_of
 from sketches import crash, write_scenario
 
@@ -59,6 +62,22 @@ def test_a_runs_files_last_through_restarts_and_resumes_and_no_longer(here, heat
         here(*run, "--out", "run", *more)
         assert (tmp_path / "run/files/boots").read_text() == boots
     assert (tmp_path / "run/earlier/001/files/boots").read_text() == "xxxx"
+
+
+def test_a_first_start_may_wait_for_another_process_and_leaves_nothing_to_the_runs(
+    binary, environment, heater, tmp_path
+):
+    wait = (
+        "open('boots', 'a').write('x')\nwhile not os.path.exists('go'):\n    __import__('time').sleep(0.01)"
+    )
+    heater("pass", wait)
+    with subprocess.Popen([binary, *CAMPAIGN, "--out", "out"], cwd=tmp_path, env=environment) as campaign:
+        try:
+            eventually((tmp_path / "boots").exists, "the program's signal")
+        finally:
+            (tmp_path / "go").touch()
+    assert campaign.returncode == 0 and not os.path.lexists(tmp_path / "boots")
+    assert [(tmp_path / f"out/files/seed-{seed}/boots").read_text() for seed in range(1, 5)] == ["x"] * 4
 
 
 def editing(tmp_path, at_start, edit):

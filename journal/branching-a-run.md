@@ -1,0 +1,29 @@
+# Branching a run
+
+## The problem
+
+An [aimed](aiming-at-marks.md) run of Tern differs from its rehearsal only in its last second or so, of 19. A prototype that forked gave six times the runs, but its programs were linked into the simulator. Users' programs are processes.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Fork an ordinary run | Not built. Its launcher, supervisor, acceptor, record, journal, locks and pinned disks each hold descriptors or process ids, and every later change to them would have to think of forks. |
+| Checkpoint the processes from outside | Not built. It needs privileges that a build server lacks. |
+| Mount namespaces, to give each branch its files | Not built. Containers and some distributions forbid them. |
+| **A lean run that knows only healthy programs** | Taken, as `src/branch`. It has no record, its disks are in memory, and nodes without a program are in the bus's process. If a program dies, stalls or exits with a failure, an ordinary run is flown to judge that. |
+
+One branch runs at a time while its trunk stands still, and the cores are filled with families. That made most of the copying needless:
+
+- **Shared memory.** The branch uses the trunk's board. The trunk saves the event ring, and puts it back.
+- **Files.** Programs remember absolute paths, such as `KESTREL_FILES`. So the trunk's folder is moved aside and a copy takes its name. The copy is kept for the next branch, and only what has changed is copied again.
+- **Disks.** A computer's is in its own process's memory, so the fork copies it. It travels to the bus when a life ends.
+
+## What keeps the history the same
+
+- Faults of one instant strike in the order that they were scheduled. A branch schedules its own late, so they take a ticket that was drawn at time 0. Otherwise one that meets a plant's step would come after it, and not before.
+- The fork is the C library's. Python's own would seed `random` anew.
+- A copy opens its files again, since an inherited descriptor shares its offset.
+- Threads are counted after the fork, since some libraries end their pools for it.
+
+Nothing can list all that a fork fails to copy. So a family's first failure is flown afresh too, and if the two differ, the rest of the family is. A branch that wrongly passes is not noticed, and `--no-branch` is for that doubt.

@@ -1,0 +1,1 @@
+kestrel_folder(branch kestrel_sim)

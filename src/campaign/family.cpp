@@ -1,0 +1,141 @@
+#include "campaign/family.hpp"
+
+#include <list>
+
+namespace kestrel::campaign {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kLineDraws = 0x6C69'6E65;
+constexpr std::uint64_t kAimDraws = 0x61'696D;
+// A moment that faults have moved by less than this is still the rehearsal's.
+constexpr Nanos kSameMoment = 50ms;
+
+// The first time and the last are more often special than any other.
+Moment one_of(const std::vector<Moment>& moments, vehicle::Random& random) {
+  if (random.chance(0.8)) return random.pick(moments);
+  return random.chance(0.5) ? moments.front() : moments.back();
+}
+
+}  // namespace
+
+struct Family::Line {
+  Line(const Family& family, std::uint64_t number)
+      : next_seed(family.first_seed_ + number),
+        random(next_seed, kLineDraws),
+        aim(family.aim_of(number, random)),
+        draw(family.base_.vehicle, family.kinds_, family.limits_, family.base_.scenario.duration,
+             vehicle::Random(next_seed, kAimDraws)) {
+    for (std::uint64_t run = 0; run < kSize / kLines; ++run)
+      parting = std::min(parting, fresh.emplace_back(draw.afresh(aim.moment)).start());
+  }
+
+  std::uint64_t next_seed;
+  vehicle::Random random;
+  Aim aim;
+  AimedDraw draw;
+  std::list<AimedFaults> fresh;  // for each run to come, unless it follows a lead
+  Nanos parting = kNever;        // from the rehearsal
+  std::vector<Lead> leads;
+};
+
+Family::Family(std::uint64_t first_seed, const sim::Job& base, const Kinds& kinds,
+               std::optional<vehicle::Proof> limits, Flier& flier)
+    : first_seed_(first_seed),
+      base_(base),
+      kinds_(kinds),
+      limits_(limits),
+      flier_(flier),
+      rehearsal_(flier.fly(base, 0ns, {})) {}
+
+// Each name gets as many lines as any other, however seldom it is reached.
+Family::Aim Family::aim_of(std::uint64_t line, vehicle::Random& random) const {
+  const Moments& moments = rehearsal_.moments;
+  if (moments.empty()) {
+    const Nanos at = random.between(0ns, base_.scenario.duration * 9 / 10);
+    return {"", {at / 1us, random.pick_node(base_.vehicle.programmed_nodes())}};
+  }
+  const std::uint64_t turn = (first_seed_ - 1) / kSize * kLines + line;
+  const auto& [name, times] = *std::next(moments.begin(), static_cast<std::ptrdiff_t>(turn % moments.size()));
+  return {name, one_of(times, random)};
+}
+
+std::map<std::uint64_t, Family::Flight> Family::fly(const RunSet& seeds, const std::function<bool()>& go_on) {
+  std::list<Line> lines;
+  for (std::uint64_t number = 0; number < kLines; ++number) lines.emplace_back(*this, number);
+  lines.sort([](const Line& one, const Line& other) { return one.parting < other.parting; });
+  std::map<std::uint64_t, Flight> flights;
+  for (Line& line : lines) {
+    const auto has_wanted_runs = [&] {
+      for (std::uint64_t run = 0; run < line.fresh.size(); ++run) {
+        if (seeds.contains(line.next_seed + run * kLines)) return true;
+      }
+      return false;
+    };
+    while (has_wanted_runs() && (flights.empty() || go_on())) {
+      const std::uint64_t seed = line.next_seed;
+      Flight flight = fly_next(line, seeds.contains(seed));
+      if (seeds.contains(seed)) flights[seed] = std::move(flight);
+    }
+  }
+  return flights;
+}
+
+Family::Flight Family::fly_next(Line& line, bool is_wanted) {
+  const std::uint64_t seed = std::exchange(line.next_seed, line.next_seed + kLines);
+  AimedFaults faults = line.fresh.front();
+  line.fresh.pop_front();
+  std::string name = line.aim.name;
+  if (!line.leads.empty() && (name.empty() || line.random.chance(0.5))) {
+    const Lead lead = line.random.pick(line.leads);
+    const auto& [found, times] =
+        *std::next(lead.moments.begin(), static_cast<std::ptrdiff_t>(line.random.below(lead.moments.size())));
+    faults = line.draw.after(lead.faults, one_of(times, line.random));
+    name = found;
+  }
+  // Faults could hide a failure that needs none.
+  if (seed == first_seed_ && rehearsal_.failed_runs != 0) faults = {{}, {}, base_.scenario.duration};
+
+  Flight flight{base_, {}};
+  vehicle::Scenario& scenario = flight.job.scenario;
+  scenario.faults.insert(scenario.faults.end(), faults.placed.begin(), faults.placed.end());
+  scenario.duration = faults.end;
+  const auto fly = [&] {
+    return flier_.fly(flight.job, line.parting, is_wanted ? std::optional(seed) : std::nullopt);
+  };
+  flight.tally = fly();
+  // A program may rightly object to a run that ends before its work is done.
+  if (flight.tally.failed_runs != 0 &&
+      std::exchange(scenario.duration, base_.scenario.duration) != base_.scenario.duration)
+    flight.tally = fly();
+
+  Tally& tally = flight.tally;
+  if (!name.empty() && !faults.placed.empty()) {
+    tally.around[name].aimed_runs = 1;
+    tally.around[name].failed_runs = tally.failed_runs;
+  }
+  // Its end is no proof that the trigger would not have fired.
+  if (scenario.duration != base_.scenario.duration) tally.unfired_runs = rehearsal_.unfired_runs;
+  Moments found = new_among(std::exchange(tally.moments, {}), faults.start());
+  if (tally.failed_runs == 0 && !found.empty() && !faults.spare.empty())
+    line.leads.push_back({std::move(faults), std::move(found)});
+  return flight;
+}
+
+Moments Family::new_among(Moments moments, Nanos from) const {
+  for (auto& [name, times] : moments) {
+    const auto known = rehearsal_.moments.find(name);
+    std::erase_if(times, [&](const Moment& moment) {
+      if (moment.at() < from) return true;
+      if (known == rehearsal_.moments.end()) return false;
+      const auto near = std::ranges::lower_bound(known->second, moment.at() - kSameMoment, {}, &Moment::at);
+      return known->second.size() == kMostMoments ||
+             (near != known->second.end() && near->at() <= moment.at() + kSameMoment);
+    });
+  }
+  std::erase_if(moments, [](const auto& named) { return named.second.empty(); });
+  return moments;
+}
+
+}  // namespace kestrel::campaign

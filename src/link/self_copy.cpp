@@ -1,0 +1,95 @@
+#include "link/self_copy.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <vector>
+
+#include "link/process_state.hpp"
+#include "os/child.hpp"
+
+namespace kestrel::link {
+namespace {
+
+namespace fs = std::filesystem;
+
+// /dev/null, /dev/zero, /dev/urandom and the like.
+constexpr unsigned kMemoryDevices = 1;
+
+// By descriptor.
+using OpenFiles = std::vector<std::pair<int, fs::path>>;
+
+bool is_under(const fs::path& path, const fs::path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+// Returns the obstacle.
+std::string list_files(std::span<const int> own, OpenFiles& files) {
+  std::vector<fs::path> links(fs::directory_iterator("/proc/self/fd"), {});
+  for (const fs::path& link : links) {
+    const int descriptor = std::stoi(link.filename());
+    struct stat status {};
+    if (std::ranges::count(own, descriptor) != 0 || ::fstat(descriptor, &status) != 0) continue;
+    if (S_ISCHR(status.st_mode) && major(status.st_rdev) == kMemoryDevices) continue;
+    if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return "has a socket, a pipe or a device open";
+    if (status.st_nlink == 0) return "has a file open that has no name";
+    files.emplace_back(descriptor, read_symlink(link));
+  }
+  return "";
+}
+
+// But for the board, which the bus puts back as it was.
+bool shares_memory(const fs::path& moved) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const std::string_view rights = std::string_view(line).substr(line.find(' ') + 1, 4);
+    const std::string_view file = std::string_view(line).substr(std::min(line.find('/'), line.size()));
+    if (rights.ends_with('s') && !file.starts_with("/memfd:kestrel") &&
+        (rights[1] == 'w' || is_under(file, moved)))
+      return true;
+  }
+  return false;
+}
+
+bool has_children() {
+  siginfo_t any{};
+  return ::waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+// A descriptor that is inherited shares its offset. Those that shared one before go on doing so only if they
+// append.
+void reopen(int descriptor, const fs::path& file) {
+  const os::Fd anew(os::checked(::open(file.c_str(), ::fcntl(descriptor, F_GETFL)), file.c_str()));
+  ::lseek(anew.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
+  const bool closes = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0;
+  os::checked(::dup3(anew.get(), descriptor, closes ? O_CLOEXEC : 0), "dup3");
+}
+
+}  // namespace
+
+SelfCopy copy_self(std::span<const int> own, const fs::path& moved, const fs::path& usual) {
+  OpenFiles files;
+  if (std::string obstacle = list_files(own, files); !obstacle.empty()) return {-1, std::move(obstacle)};
+  if (has_children()) return {-1, "has started another process"};
+  if (shares_memory(moved)) return {-1, "has shared memory"};
+  const pid_t parent = ::getpid();
+  // Not Python's own fork, whose handlers would seed `random` anew.
+  const pid_t pid = os::checked(::fork(), "fork");
+  ::setpgid(pid, pid);
+  // Only now, since some libraries end their pools of threads for a fork, and start them again at need.
+  if (pid != 0) return {pid, threads_of(parent).size() > 1 ? "has threads" : ""};
+  os::die_with_parent(parent);
+  const auto counterpart = [&](const fs::path& path) {
+    return is_under(path, moved) ? usual / path.lexically_relative(moved) : path;
+  };
+  for (const auto& [descriptor, file] : files) reopen(descriptor, counterpart(file));
+  fs::current_path(counterpart(fs::current_path()));
+  return {0, ""};
+}
+
+}  // namespace kestrel::link
