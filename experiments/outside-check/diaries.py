@@ -62,6 +62,7 @@ class Clients:
             self.lives[who] = Client(self, who, lines)
             self.findings.counts["diary lines"] += len(lines)
         recorded = {stream for stream, _ in self.sent} if len(whole) == len(diaries) else set()
+        self.sent.update(self.vehicle.sent_by_the_ground)
         for entry, copies in Counter(self.known.values()).items():
             if entry in self.refused:
                 self.findings.breach("outcomes/refused-but-delivered", str(entry))
@@ -90,9 +91,15 @@ class Client:
         self.working = {"0": "1", "1": "1"}
         self.fates: list[tuple[int, str, int, str]] = []
         self.gaps: list[tuple[int, str, int]] = []
+        # Of a replica.
+        self.applied: list[tuple[int, int, int]] = []
+        self.states: list[tuple[int, int, int, int]] = []
+        self.in_step: list[list[int]] = []  # the first and last position of each stretch
+        self.has_state = False
+        self.doubt = NEVER
         handlers: dict[str, Callable[..., None]] = {}
         for word, now, *values in lines:
-            if self.has_left and word not in ("submit", "refuse", "replay", "latest", "end"):
+            if self.has_left and word not in ("submit", "refuse", "replay", "latest", "end", "apply"):
                 self.breach("leaving/callback-after-left", word)
             if word not in handlers:
                 handlers[word] = getattr(self, "on_" + word.replace("-", "_"))
@@ -114,10 +121,10 @@ class Client:
         return stream, body[1:]
 
     def hides(self, first: int, end: int) -> bool:
-        """Whether those positions may all be gateways' own messages, which programs are not given."""
+        """Whether those positions may all be gateways' or replicas' own, which programs are not given."""
         known, vehicle = self.all.known, self.all.vehicle
         hidden = (p not in known or known[p][0] not in ("", *vehicle.streams) for p in range(first, end))
-        return bool(vehicle.segments) and 0 < end - first < 1000 and all(hidden)
+        return bool(vehicle.segments or vehicle.state) and 0 < end - first < 1000 and all(hidden)
 
     def on_deliver(self, now: int, at: str, stream: str, late: str, _error: str, body: str) -> None:
         position, entry, node = int(at), self.entry(now, stream, body), self.who[0]
@@ -132,6 +139,8 @@ class Client:
             self.breach("leaving/rejoins", f"at {position}")
         if not entry[0] and node not in entry[1]:
             self.breach("agreement/not-a-member", f"view {position}")
+        if not self.member and self.has_state and self.in_step[-1][0] < position:
+            self.breach("state/calls", f"it is still in step as it rejoins at {position}")
         if stream in self.numbers:
             self.own_flags[position] = late
         self.member = True
@@ -143,9 +152,10 @@ class Client:
         self.member = False
 
     def on_submit(self, _now: int, stream: str, n: str, data: str) -> None:
-        if int(n) != self.numbers[stream]:
+        skipped = int(n) - self.numbers[stream]
+        if skipped < 0 or (skipped and stream not in self.all.vehicle.shared):
             self.breach("calls/numbering", f"{stream} #{n} for #{self.numbers[stream]}")
-        self.numbers[stream] += 1
+        self.numbers[stream] = int(n) + 1
         self.waiting[stream, n] = data[1:], self.leaving_at < NEVER
         self.all.sent[stream, data[1:]] += 1
 
@@ -233,6 +243,34 @@ class Client:
 
     def on_gap(self, now: int, stream: str, count: str) -> None:
         self.gaps.append((now // 1000, stream, int(count)))
+
+    def on_apply(self, _now: int, at: str, before: str, after: str) -> None:
+        self.applied.append((int(at), int(before), int(after)))
+
+    def on_bad_image(self, _now: int) -> None:
+        self.breach("state/bad-image", "no replica saved it")
+
+    def on_doubt(self, _now: int, at: str) -> None:
+        self.doubt = int(at)
+        self.all.findings.counts["doubts"] += 1
+        if "patience_ms" not in self.all.vehicle.state:
+            self.breach("state/doubt-without-patience", at)
+
+    def on_in_step(self, _now: int, at: str) -> None:
+        if self.has_state:
+            self.breach("state/calls", f"it comes into step again at {at}")
+        self.has_state = True
+        self.in_step.append([int(at), int(at)])
+
+    def on_out_of_step(self, _now: int) -> None:
+        if not self.has_state:
+            self.breach("state/calls", "it is out of step twice")
+        self.has_state, self.doubt = False, NEVER
+
+    def on_holds(self, now: int, at: str, digest: str) -> None:
+        if self.has_state:
+            self.in_step[-1][1] = int(at)
+            self.states.append((now // 1000, int(at), int(digest), self.doubt))
 
     def on_no_time(self, now: int) -> None:
         if now:

@@ -16,7 +16,9 @@
 
 #define MS 1000000LL
 #define NEVER (1LL << 62)
+#ifndef DIARY_BYTES
 #define DIARY_BYTES (1 << 28)
+#endif
 #define MAX_EDGES 4096
 #define ERA_BITS 30
 

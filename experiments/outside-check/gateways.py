@@ -5,6 +5,7 @@ It has none of the gateways' own rules, and needs readings and commands that all
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 from diaries import Client, Clients
 from record import NEVER, Record
@@ -28,6 +29,7 @@ class Segment:
         self.clock_slack = NEVER if record.restarts() else 2000 + record.end // 500
         lines = [line for line in record.segment_lines if line["segment"] == segment["name"]]
         self.frames: dict[tuple[int, str], list[Table]] = defaultdict(list)
+        self.written: dict[int, tuple[Table, list[int]]] = {}
         self.failed_senders: dict[int, list[str]] = {}
         errors = [line for line in lines if line["ev"] == "frame_error"]
         starts = [line["start"] for line in errors]
@@ -39,6 +41,7 @@ class Segment:
                 self.frames[int(identifier, 16), data.lower()].append(line)
         faults = [line for line in lines if line["ev"] == "fault"] + record.faults
         kinds = [(fault["kind"], fault.get("node")) for fault in faults if fault["kind"] != "restart"]
+        proved = proved and not self.vehicle.shared
         orderly = proved and not any(self.vehicle.has_style(n, "wild", "react") for n in self.vehicle.nodes)
         self.faultless = orderly and not kinds and not record.omissions
         # The other gateway, if the crash of one is the only fault.
@@ -53,6 +56,10 @@ class Segment:
 
     def positions_of(self, stream: Table) -> list[int]:
         return sorted(p for p, entry in self.record.delivered.items() if entry[0] == stream["name"])
+
+    def sharing_its_identifier(self, stream: Table) -> list[tuple[Table, int]]:
+        alike = (one for one in self.commands if one["can_id"] == stream["can_id"])
+        return [(one, position) for one in alike for position in self.positions_of(one)]
 
     def frames_of(self, stream: Table, position: int) -> list[Table]:
         return self.frames[stream["can_id"], str(self.record.delivered[position][1])]
@@ -81,7 +88,7 @@ class Segment:
 
     def judge_writes(self, stream: Table) -> None:
         breach, name, positions = self.findings.breach, stream["name"], self.positions_of(stream)
-        payloads = {self.record.delivered[position][1] for position in positions}
+        payloads = {self.record.delivered[position][1] for _, position in self.sharing_its_identifier(stream)}
         for (identifier, data), lines in self.frames.items():
             if identifier == stream["can_id"] and data not in payloads and lines:
                 breach("commands/never-delivered", f"{name} {data} is on the cable at {lines[0]['t']}")
@@ -105,6 +112,8 @@ class Segment:
         what = f"{stream['name']} at {position} of {self.record.first_at[position]} us is {fate}"
         self.findings.tested("fates")
         self.findings.counts["commands " + fate] += 1
+        if fate == "written" and writes:
+            self.written[position] = stream, writes
         if fate == "written" and not writes:
             breach("fates/written-but-not", what)
         if fate == "written" and len(writes) > 1 and not stream.get("repeat"):
@@ -126,10 +135,6 @@ class Segment:
                 )
             else:
                 self.judge_fate(stream, position, fate)
-        in_order = [p for p, fate in sorted(told) if fate == "written" and not stream.get("repeat")]
-        written_at = [t for position in in_order for t in self.writes(stream, position)[:1]]
-        if written_at != sorted(written_at):
-            self.findings.breach("fates/out-of-order", f"{client.who}: {stream['name']}")
         for position in own:
             t = seen[position][0]
             if not times[position] and not client.sleeps:
@@ -137,6 +142,21 @@ class Segment:
                     self.findings.breach(
                         "fates/none", f"{client.who}: {stream['name']} at {position} of {t} us"
                     )
+
+    def judge_order(self) -> None:
+        """Among the commands of all senders, and the set point that a device is left with."""
+        once = [
+            (p, times[0]) for p, (stream, times) in sorted(self.written.items()) if not stream.get("repeat")
+        ]
+        for (earlier, first), (later, second) in pairwise(once):
+            if second < first:
+                self.findings.breach("fates/out-of-order", f"{later} at {second}, and {earlier} at {first}")
+        for stream in (one for one in self.commands if one.get("repeat")):
+            alike = self.sharing_its_identifier(stream)
+            newest = max((position for _, position in alike), default=0)
+            last = max(((t, p) for one, p in alike for t in self.writes(one, p)), default=(0, newest))
+            if newest in self.written and last[1] != newest:
+                self.findings.lead("fates/stale-set-point", f"{last[1]} at {last[0]} follows {newest}")
 
     def judge_readings(self, stream: Table) -> None:
         name, positions = stream["name"], self.positions_of(stream)
@@ -205,6 +225,7 @@ def judge(record: Record, clients: Clients, proved: bool) -> None:
             for client in clients.lives.values():
                 if client.who[0] == stream["sender"]:
                     segment.judge_sender(stream, client)
+        segment.judge_order()
     for client in clients.lives.values():
         for _, name, position, _ in client.fates:
             if "to" not in vehicle.streams[name] or vehicle.streams[name]["sender"] != client.who[0]:

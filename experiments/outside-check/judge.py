@@ -10,14 +10,17 @@ import cross_link
 import diaries
 import gateways
 import safety
+import sends
+import states
 import times
 from fetches import Fetches
 from findings import Findings
+from ground import Station
 from record import Record, read_log
 from tables import Vehicle
 
 
-def judge(kestrel: Path, folder: Path) -> Findings:
+def judge(kestrel: Path, folder: Path, station: Station | None = None) -> Findings:
     """`vehicle.json` has every stream that the run ever had, and under `flown` what load.py knows of it."""
     file, run, findings = json.loads((folder / "vehicle.json").read_text()), folder / "run", Findings()
     vehicle, flown = Vehicle(file), file["flown"]
@@ -28,10 +31,14 @@ def judge(kestrel: Path, folder: Path) -> Findings:
     clients = diaries.Clients(vehicle, log, log | (record.delivered if record else {}), findings)
     clients.judge(diaries.read(folder / "diaries"))
     Fetches(clients, record).judge()
+    states.judge(clients, record, flown)
     if record:
         safety.judge(record, clients, flown["signalled"])
         times.judge(record, clients, flown["proved"])
         gateways.judge(record, clients, flown["proved"])
+        sends.judge(record, flown["sends"], not flown["signalled"])
+        if station:
+            station.judge(record)
         spare = 1 - max(json.loads((run / "summary.json").read_text())["bus_load"].values())
         cross_link.judge(record, kestrel, run, log, spare)
     return findings

@@ -16,6 +16,9 @@ from functools import partial
 from pathlib import Path
 
 import diaries
+import ground
+import sends
+import states
 import vehicles
 from findings import Findings
 from flight import Flight
@@ -26,7 +29,7 @@ from tables import Draw, Table, Vehicle, toml
 HERE = Path(__file__).resolve().parent
 SAME_IN_A_TWIN = "submitted accepted refused late violations max_latency_us group_restarts exclusions".split()
 # These do not repeat by their seeds.
-PACED_MIXES = ("signals", "resume")
+PACED_MIXES = ("signals", "resume", "ground")
 
 
 def use_checkout(checkout: Path) -> Path:
@@ -49,8 +52,10 @@ class Trial:
         self.name = options.mixes[seed % len(options.mixes)]
         self.mix, self.bus = MIXES[self.name], self.draw.choice(options.buses)
         self.counts: Counter[str] = Counter()
+        self.station: ground.Station | None = None
         self.retired: list[Table] = []
-        self.flown = {"whole_history": True, "signalled": self.name in PACED_MIXES, "proved": False}
+        self.flown: Table = {"whole_history": True, "signalled": self.name in PACED_MIXES, "proved": False}
+        self.flown |= {"awkward": False, "sends": []}
         shutil.rmtree(self.folder, ignore_errors=True)
         (self.folder / "diaries").mkdir(parents=True)
         self.file = self.draw_vehicle()
@@ -65,14 +70,25 @@ class Trial:
             file["hardware"]["cross_link_mbit_s"] = draw.one_of(100, 100, 100, 1000, 10, 4, 2, 1)
         if draw.chance(self.mix.segments * self.options.segments) and len(file["node"]) < 30:
             vehicles.add_segments(draw, file)
+            if draw.chance(0.5):
+                vehicles.make_segments_awkward(draw, file)
+                self.flown["awkward"] = True
+        if draw.chance(0.25 * self.options.sends) or self.name == "ground":
+            sends.add_streams(draw, file)
+        for apid, stream in enumerate(file["stream"] if self.name == "ground" else []):
+            stream.setdefault("apid", apid)
+        if draw.chance(0.3 * self.options.states):
+            states.add_state(draw, file)
         return file
 
     def add_recorders(self) -> None:
         draw, members = self.draw, [node for node in self.file["node"] if "segment" not in node]
         commanders = {stream["sender"] for stream in self.file["stream"] if "to" in stream}
         chosen = draw.sample(members, min(len(members), draw.one_of(3, 5, 7, 9)))
+        state = Vehicle(self.file).state
+        replicas = state.get("replicas", [])
         orderly = not self.mix.extra_faults or self.name == "mild"
-        for node in (node for node in members if node in chosen or node["name"] in commanders):
+        for node in (node for node in members if node in chosen or node["name"] in {*commanders, *replicas}):
             language = draw.choice(
                 ["cpp", "c"] * (12 if self.name in ("repeats", "gone", "seals") else 4) + ["py"]
             )
@@ -81,6 +97,7 @@ class Trial:
             style += ["same"] * (draw.chance(0.12) and node["name"] not in commanders)
             style += ["recipe"] * draw.chance(0.15)
             style += ["leave"] * (draw.chance(0.4 if self.name == "leavers" else 0.03) and not orderly)
+            style += [f"state={state['bytes']}"] if node["name"] in replicas else []
             gap = draw.choice([3, 10, 30, 60] if self.name in ("fetchers", "latest") else [0, 20, 100, 300])
             program = HERE / "recorder.py" if language == "py" else self.options.work / f"recorder-{language}"
             words = [
@@ -99,7 +116,8 @@ class Trial:
 
     def replace_a_stream(self, part: int) -> None:
         old = self.draw.choice(self.file["stream"])
-        if "can_id" not in old and "signals" not in old and "chain" not in self.file:
+        is_input = old["name"] in Vehicle(self.file).state.get("inputs", [])
+        if not old.keys() & {"can_id", "ground", "signals"} and "chain" not in self.file and not is_input:
             self.file["stream"].remove(old)
             self.file["stream"].append(
                 old | {"name": f"new{part}", "bytes": self.draw.one_of(old["bytes"], 3)}
@@ -111,20 +129,41 @@ class Trial:
         vehicle, script = (self.folder / f"{name}{part or ''}.toml" for name in ("vehicle", "scenario"))
         faults = scenario(self.draw, Vehicle(self.file), self.mix, self.seed)
         vehicle.write_text(toml(self.file))
+        if "state" in self.file and not self.flown.get("join_us"):
+            analysis = subprocess.run(
+                [self.kestrel, "analyze", vehicle, "--json"], capture_output=True
+            ).stdout
+            self.flown["join_us"] = json.loads(analysis)["states"][0]["join_us"] if analysis else 0
+        if self.name not in ("ends", "link-time"):
+            faults["duration_s"] += round(min(8, 3e-6 * self.flown.get("join_us", 0)), 3)
+        commands = sends.draw_faults(self.draw, Vehicle(self.file), 1000 * faults["duration_s"])
+        commands *= self.name != "ground"
+        faults["fault"] += commands
+        self.flown["sends"] += commands
         script.write_text(toml(faults))
         if not part and self.file["name"] != "odd":
-            analysis = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0"]
-            proved = subprocess.run(analysis, capture_output=True).returncode == 0
-            self.flown["proved"] = proved or self.file["name"] == "stock"
+            proof = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0"]
+            proved = subprocess.run(proof, capture_output=True).returncode == 0
+            self.flown["proved"] = proved or (self.file["name"] == "stock" and not self.flown["awkward"])
         self.save_what_is_known()
-        return [self.kestrel, "run", vehicle, script, "--out", self.folder / "run"], faults["duration_s"]
+        options = "--out", self.folder / "run", "--cores", self.draw.one_of(1, 1, 1, 2, 3)
+        return [self.kestrel, "run", vehicle, script, *options], faults["duration_s"]
 
     def fly_with_signals(self) -> int:
         command, duration = self.prepare()
-        command += ["--transport", self.draw.one_of("shared", "shared", "socket")]
+        command += ["--transport", "socket"] * (command[-1] == 1 and self.draw.chance(0.5))
         flight = Flight(self.folder, *command, *["--realtime"] * self.draw.chance(0.6))
         self.counts += flight.signal_nodes(self.draw, duration - 1)
         return flight.wait()
+
+    def fly_with_a_ground_system(self) -> int:
+        port = self.options.first_port + 2 * (self.seed % self.options.workers)
+        self.station = ground.Station(self.draw, Vehicle(self.file), port)
+        status = self.station.fly(self.kestrel, self.folder, self.prepare()[0])
+        self.flown["sends"] = [command for command in self.station.sent if command["sound"]]
+        self.flown["watched"] = [self.station.node]
+        self.save_what_is_known()
+        return status
 
     def fly_in_parts(self) -> int:
         parts = self.draw.randint(2, 4)
@@ -151,6 +190,7 @@ class Trial:
         """The same run in another way must tell the programs the same."""
         folder = self.folder
         how = self.draw.one_of(["--keep", 1], ["--eager"], ["--every-bit"], ["--transport", "socket"], [], [])
+        cores = ["--cores", self.draw.one_of(1, 2, 4)] * bool(how)
         first = diaries.read((folder / "diaries").rename(folder / "first-diaries"))
         (folder / "diaries").mkdir()
         again = (
@@ -158,7 +198,7 @@ class Trial:
             if how
             else ["replay", folder / "run"]
         )
-        status = Flight(folder, self.kestrel, *again, "--out", folder / "twin").wait()
+        status = Flight(folder, self.kestrel, *again, *cores, "--out", folder / "twin").wait()
         other = json.loads((folder / "twin/summary.json").read_text()) if status in (0, 1) else {}
         second = diaries.read(folder / "diaries")
         differing = [str(who) for who in first if first[who] != second.get(who)]
@@ -168,29 +208,30 @@ class Trial:
             findings.breach("repeatability/twin-differs", f"{how or 'replay'}: {differing}")
 
     def fly(self) -> Table:
-        if self.name in PACED_MIXES:
+        if self.name == "ground":
+            status = self.fly_with_a_ground_system()
+        elif self.name in PACED_MIXES:
             status = self.fly_with_signals() if self.name == "signals" else self.fly_in_parts()
         else:
             status = Flight(self.folder, *self.prepare()[0]).wait()
         if status not in (0, 1):
             return {"error": f"status {status}: " + (self.folder / "output").read_text()[-300:]}
-        findings = judge(self.kestrel, self.folder)
+        findings = judge(self.kestrel, self.folder, self.station)
         summary = json.loads((self.folder / "run/summary.json").read_text())
         for failure in summary["program_failures"]:
             if failure["cause"] != "trigger":
                 findings.breach("calls/program-failed", str(failure))
         if self.name == "twin":
             self.fly_twin(summary, findings)
+        if self.station:
+            ground.judge_replay(self.kestrel, self.folder, findings)
         own = [
             (name, one) for name, promise in summary["promises"].items() for one in promise.get("first", [])
         ]
-        return {
-            "breaches": {check: texts[0] for check, texts in findings.breaches.items()},
-            "leads": {check: texts[0] for check, texts in findings.leads.items()},
+        findings.counts += self.counts
+        return findings.result() | {
             "own": {f"{name}/{one['check']}": f"{one['t']}: {one['what']}" for name, one in reversed(own)},
             "past_a_limit": "past a stated limit" in json.dumps(summary["promises"]),
-            "judged": sorted(findings.judged),
-            "counts": findings.counts + self.counts,
         }
 
     def run(self) -> Table:
@@ -206,6 +247,8 @@ class Trial:
         vehicle = Vehicle(self.file)
         features = ["stock" if vehicle.stock else "fd" if "data_bitrate" in self.file else "classic"]
         features += ["link"] * bool(vehicle.link_mbit_s) + ["gateways"] * bool(vehicle.segments)
+        features += ["sends"] * bool(self.flown["sends"])
+        features += ["state"] * bool(vehicle.state)
         features += ["retention"] * vehicle.retention + ["unproved"] * (not self.flown["proved"])
         return {
             "seed": self.seed,
@@ -234,6 +277,9 @@ def main() -> None:
     parser.add_argument("--buses", nargs="+", default=["classic", "classic", "fd", "fd", "stock"])
     parser.add_argument("--link", type=float, default=1, help="multiplies the chance of a cross-link")
     parser.add_argument("--segments", type=float, default=1, help="and of gateways")
+    parser.add_argument("--sends", type=float, default=1, help="and of a scenario's sends")
+    parser.add_argument("--states", type=float, default=1, help="and of a replicated state")
+    parser.add_argument("--first-port", type=int, default=11800, help="each worker takes two of 127.0.0.1")
     parser.add_argument("--keep", action="store_true", help="keep every run's folder")
     options = parser.parse_args()
     options.work.mkdir(parents=True, exist_ok=True)

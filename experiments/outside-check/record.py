@@ -71,6 +71,7 @@ class Record:
         self.seen: dict[Life, dict[int, tuple[int, bool]]] = defaultdict(dict)
         self.watched = {
             *vehicle.styles,
+            *vehicle.watched,
             *(node for one in vehicle.segments.values() for node in one["gateways"]),
         }
         self.callbacks: dict[Life, list[tuple[str, ...]]] = defaultdict(list)
@@ -171,7 +172,8 @@ class Record:
             return self.findings.breach("outcomes/second-or-unasked", str(line))
         submit.outcome = line
         self.findings.counts[line["ev"]] += 1
-        if self.vehicle.streams.get(submit.stream, {}).get("sender") == submit.node:
+        is_own = (submit.stream, submit.data) not in self.vehicle.sent_by_the_ground
+        if is_own and self.vehicle.streams.get(submit.stream, {}).get("sender") == submit.node:
             self.callbacks[submit.node, submit.life].append((line["ev"], submit.stream, str(submit.n)))
 
     def exclude(self, t: int, node: str, life: int) -> None:

@@ -2,7 +2,9 @@
 #define _POSIX_C_SOURCE 200809L
 #include <kestrel.h>
 
-#include "diary.h"
+#include "replica.h"
+
+static struct chain chain;
 
 static Number api_now(void) { return kestrel_now(); }
 static const char* api_stream_name(int stream) { return kestrel_get_vehicle()->streams[stream].name; }
@@ -13,6 +15,13 @@ static bool api_replay(Number first, Number end) { return kestrel_replay(first, 
 static bool api_fetch_latest(void) { return kestrel_fetch_latest() == KESTREL_OK; }
 static bool api_leave(void) { return kestrel_leave() == KESTREL_OK; }
 
+static void apply(void* data, const struct kestrel_event* input) {
+  chain_apply(data, input->position, input->data, input->size);
+}
+static size_t save(const void* data, uint8_t* image, size_t room) { return chain_save(data, image, room); }
+static bool load(void* data, const uint8_t* image, size_t size) { return chain_load(data, image, size); }
+static const struct chain* state(void) { return largest_image() && kestrel_in_step(0) ? &chain : NULL; }
+
 // The clock's error is known only for an event that has not waited.
 static void take(const struct kestrel_event* event, bool fresh) {
   const Number now = event->at_ns, error = fresh && kestrel_clock_error() >= 0 ? kestrel_clock_error() : -1;
@@ -22,6 +31,16 @@ static void take(const struct kestrel_event* event, bool fresh) {
     case KESTREL_EVENT_MESSAGE:
     case KESTREL_EVENT_VIEW:
       got_delivery(now, error, &entry);
+      say_state(now, event->position, state());
+      break;
+    case KESTREL_EVENT_IN_STEP:
+      got_in_step(now, event->position, state());
+      break;
+    case KESTREL_EVENT_OUT_OF_STEP:
+      got_word("out-of-step", now);
+      break;
+    case KESTREL_EVENT_DOUBT:
+      say("doubt %lld %lld\n", now, (Number)event->position);
       break;
     case KESTREL_EVENT_FETCHED_MESSAGE:
     case KESTREL_EVENT_FETCHED_VIEW:
@@ -83,6 +102,8 @@ int main(int count, char** arguments) {
     lanes[lane_count++] =
         (struct lane){id, s->bytes, s->burst, s->period_ns, s->offset_ns, s->jitter_ns, s->min_gap_ns, 0, 0};
   }
+  const struct kestrel_state replica = {"chain", &chain, sizeof chain, apply, save, load};
+  if (largest_image() && kestrel_replicate(&replica) < 0) abort();
   const bool sleeper = has_style("sleeper");
   struct kestrel_event event;
   for (Number until = 0;;) {

@@ -1,7 +1,7 @@
 // The recorder on the callbacks of kestrel.hpp.
 #include <kestrel.hpp>
 
-#include "diary.h"
+#include "replica.h"
 
 using namespace kestrel;
 using namespace kestrel::node;
@@ -25,8 +25,18 @@ static entry plain(Position position, const Entry& from) {
           from.bytes().data(),           static_cast<int>(from.bytes().size())};
 }
 
-struct Recorder : Application {
+struct Chain : chain {
+  void apply(Position position, const Entry& input) {
+    chain_apply(this, static_cast<Number>(position), input.bytes().data(), input.bytes().size());
+  }
+  size_t save(std::span<uint8_t> image) const { return chain_save(this, image.data(), image.size()); }
+  bool load(ByteSpan image) { return chain_load(this, image.data(), image.size()); }
+};
+
+struct Recorder : Replicated<Chain> {
   Number asked = 0;
+
+  Recorder() : Replicated("chain") {}
 
   bool reacts() const override { return !has_style("timed"); }
 
@@ -34,7 +44,8 @@ struct Recorder : Application {
     host = &node;
     open_diary(arguments, node.vehicle().nodes[node.self()].name.c_str(), node.self(), node.life());
     for (int id = 0; const auto& s : node.vehicle().streams) {
-      if (s.sender == node.self() && !s.retired && !node.vehicle().is_from_device(id)) {
+      if (s.sender == node.self() && !s.retired && !s.ground && !s.is_state &&
+          !node.vehicle().is_from_device(id)) {
         const Number offset = s.offset ? s.offset->count() : -1, gap = s.min_gap ? s.min_gap->count() : -1;
         lanes[lane_count++] = {id, s.bytes, s.burst, s.period.count(), offset, s.jitter.count(), gap};
       }
@@ -50,7 +61,11 @@ struct Recorder : Application {
   void on_deliver(Position position, const Entry& message) override {
     const entry delivered = plain(position, message);
     got_delivery(api_now(), host->clock_error().value_or(Nanos{-1}).count(), &delivered);
+    say_state(api_now(), delivered.position, state());
   }
+  void on_in_step(Position position) override { got_in_step(api_now(), position, state()); }
+  void on_out_of_step() override { got_word("out-of-step", api_now()); }
+  void on_doubt(Position position) override { say("doubt %lld %lld\n", api_now(), Number(position)); }
   void on_fetched(Position position, const Entry& message) override {
     const entry fetched = plain(position, message);
     got_fetched(api_now(), &fetched);

@@ -5,6 +5,7 @@ import json
 import mmap
 import os
 import random
+import struct
 import sys
 from typing import Any
 
@@ -22,8 +23,33 @@ def in_nanoseconds(stream: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-class Recorder(kestrel.Application):
+class Chain:
+    """The state of replica.h."""
+
+    hash = last = 0
+
+    def apply(self, message: kestrel.Message) -> None:
+        before, weight = self.hash, sum(place * byte for place, byte in enumerate(message.data, 1))
+        self.hash = (before * 1000003 + message.position * 31 + 1 + (weight << 32)) % 2**64
+        self.last = message.position
+        recorder.diary.write(f"apply 0 {self.last} {before} {self.hash}\n".encode())
+
+    def save(self) -> bytes:
+        spare = int(recorder.style.partition("state=")[2]) - 16
+        size, head = 16 + (spare if self.hash % 3 else self.hash % (spare + 1)), struct.pack(
+            "QQ", self.hash, self.last
+        )
+        return head + bytes((head[i % 8] ^ i + i // 256 * 7) & 255 for i in range(16, size))
+
+    def load(self, image: bytes) -> None:
+        self.hash, self.last = struct.unpack_from("QQ", image)
+        if image != self.save():
+            recorder.diary.write(b"bad-image 0\n")
+
+
+class Recorder(kestrel.Replicated[Chain]):
     def __init__(self) -> None:
+        super().__init__("chain", Chain)
         self.folder, self.seed, self.style, gap, path = sys.argv[1:6]
         with open(path) as file:
             self.file = json.load(file)
@@ -139,6 +165,19 @@ class Recorder(kestrel.Application):
         self.say_entry("deliver", message)
         self.next = message.position + 1
         self.react(300)
+        if self.state and (self.state.last == message.position or message.position % 16 == 0):
+            self.say("holds", message.position, self.state.hash)
+
+    def on_in_step(self, position: int) -> None:
+        self.say("in-step", position)
+        self.say("holds", position, self.state.hash if self.state else -1)
+        self.react(3)
+
+    def on_out_of_step(self) -> None:
+        self.say("out-of-step")
+
+    def on_doubt(self, position: int) -> None:
+        self.say("doubt", position)
 
     def on_view(self, view: kestrel.View) -> None:
         self.say_entry("deliver", view)

@@ -402,6 +402,7 @@ MIXES = {
     "eras": Mix(Script.eras, vehicles.sparse),
     "signals": Mix(Script.signals),
     "resume": Mix(Script.resumes),
+    "ground": Mix(Script.scattered, vehicles.small),
     "twin": Mix(Script.scattered),
     "link-time": Mix(Script.timed_refill, vehicles.small, link=1, extra_faults=False),
     "link-cut": Mix(Script.cut_link, vehicles.small, link=1, extra_faults=False),

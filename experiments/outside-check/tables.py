@@ -52,8 +52,16 @@ class Vehicle:
         self.nodes: list[str] = [node["name"] for node in file["node"] if "segment" not in node]
         self.devices: dict[str, str] = {n["name"]: n["segment"] for n in file["node"] if "segment" in n}
         self.computers: list[str] = [node["name"] for node in file["node"] if node.get("role") == "computer"]
-        self.styles: dict[str, str] = {n["name"]: n["program"][3] for n in file["node"] if "program" in n}
+        self.styles: dict[str, str] = {
+            n["name"]: "".join(n["program"][3:4]) for n in file["node"] if "program" in n
+        }
         self.streams: dict[str, Table] = {stream["name"]: stream for stream in file["stream"]}
+        self.state: Table = file.get("state", [{}])[0]
+        self.watched: list[str] = file.get("flown", {}).get("watched", [])
+        sends = file.get("flown", {}).get("sends", [])
+        self.sent_by_the_ground = {(send["stream"], send["data"]) for send in sends}
+        # These have both the ground's messages and their sender's, and so exceed their rates.
+        self.shared = {name for name, _ in self.sent_by_the_ground if "ground" not in self.streams[name]}
         self.segments: dict[str, Table] = {segment["name"]: segment for segment in file.get("segment", [])}
         self.deadline = {name: file["classes"][s["class"]] * 1000 for name, s in self.streams.items()}
         self.crashes: int = bound.get("crashes", 2)

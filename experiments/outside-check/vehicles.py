@@ -5,6 +5,8 @@ from pathlib import Path
 
 from tables import Draw, Table, Vehicle
 
+SHARED_BY_COMMANDS = ("can_id", "extended_id", "bytes", "to", "repeat", "if_uncertain")
+
 
 def nodes(computers: int, sensors: int) -> list[Table]:
     return [{"name": f"c{i}", "role": "computer"} for i in range(computers)] + [
@@ -231,3 +233,28 @@ def add_segments(draw: Draw, file: Table) -> None:
     file["node"] += devices
     while sum(load(one, file["bitrate"]) for one in file["stream"]) > 0.7:
         file["stream"].remove(max(file["stream"], key=lambda one: load(one, file["bitrate"])))
+
+
+def make_segments_awkward(draw: Draw, file: Table) -> None:
+    """Slow cables, long bursts, uneven devices, counters, and commands that share an identifier."""
+    for segment in file["segment"]:
+        segment |= draw.some(0.3, bitrate=[50_000, 125_000])
+        least = 2_000_000 / segment["bitrate"]
+        segment["command_timeout_ms"] = max(least, draw.one_of(segment["command_timeout_ms"], 0, 2000))
+        own = [one for one in file["stream"] if one["name"].startswith(segment["name"] + "-")]
+        commands = [one for one in own if "to" in one]
+        for one in own:
+            if "to" not in one:
+                counter = {"name": "count", "start_bit": 0, "bits": draw.one_of(1, 4, 16)}
+                one |= {"counter": "count", "signals": [counter]} if draw.chance(0.5) else {}
+                period = one["period_ms"]
+                one |= draw.some(0.3, jitter_ms=[period / 20, period / 2], min_gap_ms=[period / 4, period])
+            elif draw.chance(0.4):
+                other = draw.choice(commands)
+                shared = {key: other[key] for key in SHARED_BY_COMMANDS if key in other}
+                for key in SHARED_BY_COMMANDS:
+                    one.pop(key, None)
+                one |= shared
+            elif draw.chance(0.3):
+                burst = draw.one_of(8, 40)
+                one |= {"burst": burst, "period_ms": one["period_ms"] * burst}
