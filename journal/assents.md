@@ -1,6 +1,6 @@
 # What ends a dispute
 
-**Problem.** After an objection, readers wait for the vetoes by timers, and infer from gaps whether they have missed one. Each new kind of delay needed a new case: a babbler, a stuck adapter, an outage.
+**Problem.** After an objection, readers waited for the vetoes by timers, and inferred from gaps whether they had missed one. Each new kind of delay needed a new case: a babbler, a stuck adapter, an outage.
 A split from a minority of the computers got 36 of 364 aimed misreadings delivered, and a babbler 6. The same rules were slow. One error looked like a missed veto and cost a second round,
 so 20 of 24 searches with one bus out made an attitude message of Kestrel-9 late.
 
@@ -10,11 +10,11 @@ The first three rows are from two earlier studies. The searches are `adversary -
 
 | option | wrong bytes | late searches | verdict |
 | --- | --- | --- | --- |
-| Timers, and a second round after a silence | splits, babblers, outages | 20 of 24 | In use. |
+| Timers, and a second round after a silence | splits, babblers, outages | 20 of 24 | Replaced. |
 | A second round after every objection | A vouch outranks a waiting veto. | not searched; 15 of 500 campaign seeds fail, for 5 | No. |
 | One or two assents, which each reader judges by the gaps that it saw | After an outage 54 of 4,008, for 24. Splits as before. | 1 of 24 | No. |
 | Each computer first hears a slow frame pass, and then assents | none | Not built for prompt hardware: 100 µs more by arithmetic. | Kept for other hardware, and after bursts. |
-| **A majority's assents, ranked below the vetoes, and a hold after the vetoes** | see below | 2 of 24, before the last changes | The best. It is not merged: see the last section. |
+| **A majority's assents, ranked below the vetoes, and a hold after the vetoes** | see below | 2 of 24, before the last changes | Chosen. |
 
 A reader cannot tell a split from a quiet dispute, so it needs the word of a majority. That also makes one computer's mistake harmless, so all reasoning about time moved into the computers, and a reader only counts.
 An assent that has lost to a veto would go out before its computer could take it back. The hold takes that arbitration, at 48 bit times for any number of vetoes.
@@ -56,7 +56,7 @@ None was by a split from a minority, of 2,730 in the first three.
 | An error-passive sender rested after a 30 ms outage | 2 | The computers wait out that rest. |
 | One error in the objection, with three computers | 1 | An error prolongs the wait, and the analysis pays for it. |
 
-With all three patches, the default size delivers none of 4,275. Nor do 5,445 fresh cases on `six-nodes`, one mailbox and stock adapters.
+With those cures, the default size delivers none of 4,275. Nor do 5,445 fresh cases on `six-nodes`, one mailbox and stock adapters.
 
 ## Wrong guesses
 
@@ -67,17 +67,45 @@ With all three patches, the default size delivers none of 4,275. Nor do 5,445 fr
 - **"An objection that follows no vouch is a babbler's."** A reader had missed that vouch. It now also needs an unbroken bus.
 - A babbler's repeat of an old vouch made a sender forget that its computer differed, so the sender never vetoed. That was an old bug.
 
+## What the merge found
+
+Campaigns on seeds from 910000000, before and after. No run gave a wrong answer or lost data.
+
+| campaign | runs | failed | restarts | exclusions |
+| --- | --- | --- | --- | --- |
+| classic | 2,000 | 15, 16 | 935, 937 | 3,643, 3,630 |
+| Kestrel-9 | 600 | 5, 5 | 176, 175 | 4,212, 4,213 |
+| stock | 600 | 5, 4 | 287, 290 | 1,626, 1,648 |
+| FD | 600 | 7, 8 | 275, 274 | 988, 992 |
+| forks | 600 | 4, 5 | 165, 186 | 10,906, 11,113 |
+| misreadings | 400 | 8, 6 | 333, 332 | 4,179, 4,176 |
+
+The stored runs found more than those did.
+
+| finding | cause | cure |
+| --- | --- | --- |
+| Buses that die for 5 ms in each 11 restarted the group in 30 of 30 seeds, for 3. | The wait for a resting sender began again after each outage, so no computer ever assented. | Only an outage as long as a stall starts it: 4 of 30. |
+| Beside a babbler, buses that die every 1.6 ms restarted the group 15 times in 30 seeds, for 2. | Each outage in a round began a dispute, whose assents and fillers took a sixth of the time that was left. | A computer that was only cut off waits for the next round, and asks for no assents: 23 times in 90 seeds, for 12. |
+| A node whose frames all fail made attitude late with three computers, and a lone stock computer never delivered. | Each error prolonged the wait for an objection, without limit. | Only k errors in a row do. |
+| `six-nodes` lost its proof: 2.61 ms, for 1.72. | Each loss was charged twice, and with a frame that the gates do not let in. | A loss that falls in the wait costs no more than one before it. |
+| Some readers waited a whole round after a babbler's objection. | They judged a gap by timestamps that differ by 2 µs, and the computers did not assent. | A computer assents whenever another node may have judged otherwise. |
+| Two plans' groups took turns on one stored seed. | [An old bug](bugs/membership/two-plans-take-turns-on-stock-adapters.md), on one seed in seven. | None of 150 |
+| The invariant about repeats was broken. | Its own hash let the identifier cancel the first byte. | A proper hash |
+
+These stored runs now fail by chance. The counts are failures on seeds 1 to 30, before and after.
+
+| run | seeds | what it loses |
+| --- | --- | --- |
+| Both `slow-start` runs | 19, 19 | Data, past a stated limit. An old disk is cut at a drawn byte, and now lacks more than 27 ms can refill. |
+| `flickering-links` | 13, 12 | One restart in about 250 has no excuse. |
+| `stalled-leaders` | 0, 1 | Likewise |
+| `swaps-last-holder-flaps` | 0, 2 | A rejoin takes 202 ms. |
+| `stale-commit-spoils-a-hold-back` | 0, 1 | A removal takes 24 ms. |
+
+**One cost is real.** On `loop-rates`, urgent messages wait to share a round, and keep no time for a dispute. With a guarded babbler that repeats objections for 1.5 s, 5 of 20 runs have a late or flagged message, for 1.
+To heed every objection gave 11 of 20. To vouch 0.55 ms sooner after an objection gave 27 of 60, since the further rounds drew further disputes.
+
 ## Left
-
-The design is in [`experiments/assents`](../experiments/assents/README.md). It was not merged, because these are not done:
-
-- No campaign has been compared, so its failures, exclusions and restarts are unknown.
-- `OtherPlan.OnlyOneOfTwoBusyGroupsGoesOnAfterACut` fails on one seed with stock adapters. About a dozen stored runs moved, and were not read again after the last changes.
-- On an earlier build, the two `slow-start` runs of the corpus broke Durability. That was neither traced nor tried again, and comes first.
-- The adversary's figure is from before the steps for brief cuts. The Cortex-M4 budgets, the mutants and lint have not been run.
-- Kestrel-9's proved bounds are unchanged. But the last patch takes the attitude bound of `six-nodes` from 1.72 to 2.61 ms, and so costs it its proof. Its term counts every loss in the whole bound, which is more than can fall in the wait.
-
-It also leaves these:
 
 - On stock adapters an outage can drive the sender bus-off. A longer wait after an error cured none of four such runs.
 - A sender with two failed frames sends no complete veto.

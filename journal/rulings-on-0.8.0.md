@@ -45,7 +45,7 @@ The author's list of changed tests matches the diff.
 
 ## The veto
 
-[The rule](assents.md) that only the assents of a majority end a dispute is not in this release. The reader looked in it for a dispute that never ends, and for wrong bytes after one misreading and one more fault.
+[The rule](assents.md) that only the assents of a majority end a dispute was merged after this reading. The reader looked in it for a dispute that never ends, and for wrong bytes after one misreading and one more fault.
 The table is about that rule and its tests. Its second row holds for the released core too.
 
 **The released probes excuse too much.** `is_known_to_fail` passes every wrong delivery after five kinds of second fault: a minority's split, an outage, a reader's bus-off, a reader's early cut and a babble.
@@ -54,7 +54,7 @@ None of those needs the sender's assent. They are open faults of the product, as
 | finding | ruling | now |
 | --- | --- | --- |
 | An 80 µs split let each computer's assent pass on one side only. None was sent again, so nothing was delivered for 390 ms and the group restarted. 0.7.0 passed. | Refused. | Cured: a computer assents again after a later round. All 24 aimed splits pass, of which 4 had failed. |
-| With up to three computers or slow software, one flip in the objection gets wrong bytes delivered, as in 0.7.0. The objection is sent again at once, but the readers' timer has run out. | Refused. A timer decides, and the cure needs no sender's assent: an error could start the wait again. | **Open** |
+| With up to three computers or slow software, one flip in the objection gets wrong bytes delivered, as in 0.7.0. The objection is sent again at once, but the readers' timer has run out. | Refused. A timer decides, and the cure needs no sender's assent: an error could start the wait again. | Cured, for up to k errors in a row |
 | The probes excused a run in which no objection was sent in time. | Refused. | With the new rule they excuse only a reader that was cut off while one passed. |
 | The probes excuse any earlier fault of the sender, even if its veto then reached the reader. | Refused. | **Open** |
 | The probes aim nothing but a reader's cut at the objection or before it. | A gap, which hid the second row. | **Open.** With four or more computers, 186 such runs delivered nothing wrong. |

@@ -4,7 +4,7 @@ namespace kestrel::deploy {
 namespace {
 
 std::uint64_t whole_print(can::FrameView frame) {
-  std::uint64_t print = frame.head().arbitration_key() | std::uint64_t{frame.dlc} << 32;
+  std::uint64_t print = protocol::core::hash(0, frame.head().arbitration_key(), frame.dlc);
   for (int byte = 0; byte < std::max(frame.size(), 1); byte += 8) {
     const ByteSpan rest = frame.payload().subspan(byte);
     print = protocol::core::mix(print, std::bit_cast<std::uint64_t>(can::first_eight(rest)));

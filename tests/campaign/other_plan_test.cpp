@@ -195,11 +195,9 @@ TEST(OtherPlan, OnlyOneOfTwoBusyGroupsGoesOnAfterACut) {
   }
 }
 
-// A known failure, on about one seed in seven. The group that has ended begins again, which ends the other.
-TEST(OtherPlan, TwoGroupsOnStockAdaptersStillTakeTurns) {
-  double longest = 0;
-  for (int seed = 21; seed < 500 && longest < 5; ++seed) longest = both_run_after_a_cut(kStock, seed, 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 5), "longest");
+// The group that has ended takes some of the other's beats for frames of its own plan.
+TEST(OtherPlan, TwoGroupsOnStockAdaptersTakeNoTurns) {
+  for (int seed = 21; seed <= 80; ++seed) EXPECT_LT(both_run_after_a_cut(kStock, seed, 4s), 5) << seed;
 }
 
 // The deployment above tells the wire of no musters, like gates that were built for a plan without any.

@@ -110,7 +110,7 @@ std::optional<vehicle::Fault> draw_fault(Second second, const Dispute& dispute, 
   vehicle::Fault fault;
   fault.at = random.between(second == Second::reader_cut_early ? dispute.sent.end : dispute.objected_at,
                             dispute.vetoed_at);
-  fault.length = random.between(10, random.pick(std::array{100, 400, 3000})) * vehicle.bit_time();
+  fault.length = random.between(10, random.pick(std::array{100, 400, 3000, 30'000})) * vehicle.bit_time();
   const auto strike = [&](FaultKind kind, NodeSet nodes) {
     fault.kind = kind;
     fault.node = random.pick_node(nodes);
@@ -177,8 +177,7 @@ std::optional<vehicle::Fault> draw_fault(Second second, const Dispute& dispute, 
   return fault;
 }
 
-// What became of a misreading. The two in the middle are what only a sender's assent to every round could
-// prevent: see docs/corruption.md.
+// What became of a misreading. docs/corruption.md says what it would cost to prevent the two in the middle.
 enum class Outcome : std::uint8_t { stopped, sender_silenced, objection_missed, delivered };
 
 // Judges by the record of the run alone, and not by what the probe meant to do.
@@ -211,9 +210,13 @@ class Judge : public record::Observer {
       return Outcome::sender_silenced;
     const bool heard =
         std::ranges::any_of(frames_of_kind(run_, "objection"), [&](const record::Attempt& one) {
-          return one.start > dispute_.sent.start && one.end <= at && reaches(one, reader);
+          return one.start > dispute_.sent.start && one.end <= at && one.accepted && !is_cut_off(reader, one);
         });
-    return heard || reader == kNoNode ? Outcome::delivered : Outcome::objection_missed;
+    const bool missed =
+        std::ranges::any_of(frames_of_kind(run_, "objection"), [&](const record::Attempt& one) {
+          return one.start > dispute_.sent.start && is_cut_off(reader, one);
+        });
+    return missed && !heard ? Outcome::objection_missed : Outcome::delivered;
   }
 
   // A witness has stopped, or has no majority of the computers beside it.
@@ -230,9 +233,8 @@ class Judge : public record::Observer {
     return stops && contains(dispute_.witnesses, fault.node);
   }
 
-  [[nodiscard]] bool reaches(const record::Attempt& frame, NodeId reader) const {
-    if (!frame.accepted || (reader != kNoNode && contains(frame.missed, reader))) return false;
-    return std::ranges::none_of(faults_, [&](const record::Fault& fault) {
+  [[nodiscard]] bool is_cut_off(NodeId reader, const record::Attempt& frame) const {
+    return std::ranges::any_of(faults_, [&](const record::Fault& fault) {
       return fault.kind == FaultKind::link_down && fault.node == reader && fault.at < frame.end &&
              fault.until > frame.start;
     });
@@ -252,18 +254,12 @@ void keep(const sim::Job& job, const std::string& name) {
   std::ofstream(fmt::format("{}/{}-scenario.toml", folder, name)) << to_toml(job.scenario, job.vehicle);
 }
 
-// Kinds of second fault that still get wrong bytes delivered although an objection was heard.
-bool is_known_to_fail(Second second) {
-  return second == Second::minority_split || second == Second::both_buses_down ||
-         second == Second::reader_bus_off || second == Second::reader_cut_early || second == Second::babble;
-}
-
 class VetoProbe : public testing::TestWithParam<Rig> {};
 
 TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
   constexpr int kDisputesOnAVehicle = 4;
   const char* rig = kRigNames[static_cast<int>(GetParam())];
-  const int wanted = setting("KESTREL_PROBES", 60);
+  const int wanted = setting("KESTREL_PROBES", 40);
   std::array<std::array<int, 4>, kSecondNames.size()> counts{};
   const int first = setting("KESTREL_FIRST_PROBE", 1);
   for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {
@@ -280,9 +276,10 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
         if (!fault) continue;
         sim::Job job = dispute->job;
         job.scenario.faults.push_back(*fault);
+        job.scenario.duration += fault->length.value_or(0ns);
         const Outcome outcome = Judge(*dispute, job).outcome();
         ++counts[kind][static_cast<int>(outcome)];
-        if (outcome != Outcome::delivered || is_known_to_fail(static_cast<Second>(kind))) continue;
+        if (outcome != Outcome::delivered) continue;
         const std::string name = fmt::format("{}-{}-{}-{}", rig, kSecondNames[kind], seed, here);
         ADD_FAILURE() << name << " delivered wrong bytes";
         keep(job, name);

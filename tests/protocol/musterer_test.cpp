@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "deploy/core_layout.hpp"
+#include "idle_ports.hpp"
 #include "protocol/core/codec/control.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -26,7 +27,7 @@ using Cable = std::optional<NodeSet>;
 constexpr Cable kUnsound;
 
 // It begins with every node long silent, and the musters of a cycle due.
-class Mustering : public testing::Test, can::Controllers, Listener {
+class Mustering : public testing::Test {
  protected:
   NodeSet doubted = 0;
 
@@ -69,28 +70,16 @@ class Mustering : public testing::Test, can::Controllers, Listener {
   std::optional<can::Frame> wanted(bool beats = false) {
     musterer.poll(beats);
     transmitter_.poll(kNever);
-    return std::ranges::max(mailboxes_, {}, &std::optional<can::Frame>::has_value);
+    return std::ranges::max(ports_.mailboxes, {}, &std::optional<can::Frame>::has_value);
   }
   bool wants_muster(bool beats = false) { return wanted(beats).value_or(can::Frame{}).remote; }
 
  private:
-  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override { mailboxes_[mailbox] = frame; }
-  void abort(BusId /*bus*/, int mailbox) override { mailboxes_[mailbox].reset(); }
-  [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return {}; }
-  void on_deliver(Position /*first*/, std::span<const Entry> /*entries*/) override {}
-  void on_accept(StreamId /*stream*/, Serial /*serial*/, Position /*position*/, bool /*late*/) override {}
-  void on_refuse(StreamId /*stream*/, Serial /*serial*/, Refusal /*reason*/) override {}
-  void on_unknown(StreamId /*stream*/, Serial /*serial*/) override {}
-  void on_excluded() override {}
-  void on_bus_health(BusId /*bus*/, bool /*working*/) override {}
-  void on_fetched(Position /*position*/, const Entry& /*entry*/) override {}
-  void on_fetch_done() override {}
-
-  std::array<std::optional<can::Frame>, can::kMaxMailboxes> mailboxes_;
+  IdlePorts ports_;
   std::vector<std::byte> memory_ = std::vector<std::byte>(1 << 16);
   Arena arena_{memory_};
   Marks marks_;
-  Context context_{plan(), plan().computers[0], {*this, *this}, marks_};
+  Context context_{plan(), plan().computers[0], {ports_, ports_}, marks_};
   Line line_{context_};
   Transmitter transmitter_{context_, line_, arena_, 4};
 

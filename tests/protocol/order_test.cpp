@@ -59,6 +59,19 @@ TEST(Chain, StaleVouchesDoNotHideALaterFork) {
   EXPECT_TRUE(odd.chain.hopeless());
 }
 
+// The sender of a misread frame would otherwise not veto.
+TEST(Chain, ARepeatOfAnOldVouchDoesNotHideThatItsComputerDiffers) {
+  Log most;
+  Log odd;
+  for (Log* log : {&most, &odd}) log->admit(kSensor);
+  const can::Frame old = most.vouch(0);
+  most.admit(0);
+  odd.admit(1);
+  for (const can::Frame& vouch : {most.vouch(0), old}) odd.chain.on_vouch(0, vouch);
+  odd.chain.on_vouch(1, most.vouch(1));
+  EXPECT_TRUE(odd.chain.hopeless());
+}
+
 TEST(Chain, AVouchThatWaitedUntilItsLengthCameRoundIsNoSignOfAFork) {
   Log log;
   log.admit(kSensor);

@@ -16,7 +16,7 @@
 | [K38](K38.md) | partly open | [`test_outsiders_do_not_upset_the_choice_between_two_cut_cables`](../../../tests/system/membership/test_both_buses.py) |
 | [K40](K40.md) | partly open | [`test_the_beats_that_a_carry_held_up_are_made_up`](../../../tests/system/membership/test_stuck_logs.py) |
 | [babble-stalls-the-group](babble-stalls-the-group.md) | closed | [`babble-stalls-the-group`](../../../tests/corpus/membership/babble-stalls-the-group) |
-| [brief-split-removes-a-computer-after-its-excuse](brief-split-removes-a-computer-after-its-excuse.md) | open | [`test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse`](../../../tests/system/membership/test_wide_splits.py) |
+| [brief-split-removes-a-computer-after-its-excuse](brief-split-removes-a-computer-after-its-excuse.md) | closed | [`test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse`](../../../tests/system/membership/test_wide_splits.py) |
 | [bus-health-calls-a-corrupting-bus-sound](bus-health-calls-a-corrupting-bus-sound.md) | closed | [`test_bus_health.py`](../../../tests/system/membership/test_bus_health.py) |
 | [bus-health-never-recovers-after-a-cut](bus-health-never-recovers-after-a-cut.md) | closed | [`test_a_repair_while_the_node_is_cut_off_is_told_when_it_is_back`](../../../tests/system/membership/test_bus_health.py) |
 | [bus-health-never-tells-a-restarted-node](bus-health-never-tells-a-restarted-node.md) | closed | [`test_a_node_that_restarts_is_told_of_a_bad_transmitter_again`](../../../tests/system/membership/test_bus_health.py) |
@@ -54,6 +54,6 @@
 | [two-leavers-end-the-group-for-good](two-leavers-end-the-group-for-good.md) | closed | [`test_the_group_outlives_two_computers_that_leave_at_once`](../../../tests/system/membership/test_stuck_logs.py) |
 | [two-old-computers-found-a-second-group](two-old-computers-found-a-second-group.md) | closed | [`OtherPlan.AMajorityOfTheOldComputersFoundsNoGroupBesideTheNewOne`](../../../tests/campaign/other_plan_test.cpp) |
 | [two-plans-run-at-once-after-a-stall](two-plans-run-at-once-after-a-stall.md) | closed | [`OtherPlan.AComputerThatStallsWhileAnotherPlansGroupBeginsStaysOut`](../../../tests/campaign/other_plan_test.cpp) |
-| [two-plans-take-turns-on-stock-adapters](two-plans-take-turns-on-stock-adapters.md) | open | [`OtherPlan.TwoGroupsOnStockAdaptersStillTakeTurns`](../../../tests/campaign/other_plan_test.cpp) |
+| [two-plans-take-turns-on-stock-adapters](two-plans-take-turns-on-stock-adapters.md) | closed | [`OtherPlan.TwoGroupsOnStockAdaptersTakeNoTurns`](../../../tests/campaign/other_plan_test.cpp) |
 | [vetoes-after-a-mended-cut-bar-the-beats](vetoes-after-a-mended-cut-bar-the-beats.md) | closed | [`test_no_seed_or_instant_brings_the_bug_back`](../../../tests/system/hard_runs/test_open_bugs.py) |
 | [wrong-plan-claims-a-cable](wrong-plan-claims-a-cable.md) | partly open | [`test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`](../../../tests/system/membership/test_both_buses.py) |

@@ -1,4 +1,4 @@
-# brief-split-removes-a-computer-after-its-excuse (open)
+# brief-split-removes-a-computer-after-its-excuse (closed)
 
 **Found by** a tester (a model that wrote none of the code).
 
@@ -8,4 +8,6 @@
 
 **Not tried.** A goodbye needs no log to be valid, so a member could send one as it gives its log up. It ranks below the pleas, and data is void while too few members remain, so that needs campaigns.
 
-**Test.** `test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse` is expected to fail.
+**Since then** most nodes send one veto in place of two: see [assents](../assents.md). None of 120 phases shows it, where 1 of 60 did. That may be chance.
+
+**Test.** `test_a_brief_split_through_the_middle_removes_nobody_after_its_excuse`.

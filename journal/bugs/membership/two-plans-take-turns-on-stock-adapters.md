@@ -1,4 +1,4 @@
-# two-plans-take-turns-on-stock-adapters (open)
+# two-plans-take-turns-on-stock-adapters
 
 **Found by** the second reader of the changed tests (a model), who was looking for a seed that shows a known issue.
 
@@ -7,8 +7,8 @@
 **Wrong guess.** Both did not run. The test took each group's last vouch. In the six runs that we drew, one group ended within 0.2 s of the meeting. One to three seconds later its computers founded a group again, and the other ended at that instant.
 No run delivered wrong data.
 
-**Likely cause,** by reading. `Founder::poll` holds back only for two beats after a frame that may be a stranger's vouch. `Joiner::on_frame` leaves out those with the identifiers of its own plan's vouches, and stock adapters can leave such a gap.
+**Cause.** The ended group's computers held back only for two beats after a frame that may be a stranger's vouch. A group's beats go through four identifiers, and in the traced run the other plan took one of those for a hello and a pledge. That left a gap of just over two beats.
 
-**Cure to try.** After a challenge has been answered, hold back until the time of two banners has passed without one. That would slow the start of a vehicle whose old computers have just been switched off.
+**Fix.** Once another plan has shown itself, each such frame holds them back for a whole turn of the identifiers. None of 150 seeds then takes turns.
 
-**Test.** `OtherPlan.TwoGroupsOnStockAdaptersStillTakeTurns` is expected to fail.
+**Test.** `OtherPlan.TwoGroupsOnStockAdaptersTakeNoTurns`

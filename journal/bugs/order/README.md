@@ -37,7 +37,7 @@
 | [k12-one-computers-misreading-is-carried](k12-one-computers-misreading-is-carried.md) | closed | [`Misread.OneComputersBytesAreNotCarriedOn`](../../../tests/campaign/misread_test.cpp) |
 | [lone-computer-and-its-peer-rinse-in-step](lone-computer-and-its-peer-rinse-in-step.md) | closed | [`test_a_lone_computer_and_its_only_peer_do_not_rinse_in_step`](../../../tests/system/order/test_rinse.py) |
 | [misread-frames-cost-members-or-the-group](misread-frames-cost-members-or-the-group.md) | open | [`MisreadCosts.AMisreadingThatIsRepairedStillExcludesHealthyNodes`](../../../tests/campaign/misread_costs_test.cpp) |
-| [misreading-after-a-mended-split-is-delivered](misreading-after-a-mended-split-is-delivered.md) | open | [`VetoSweep.AMisreadingIsStillDeliveredJustAfterAMendedSplit`](../../../tests/campaign/veto_sweep_test.cpp) |
+| [misreading-after-a-mended-split-is-delivered](misreading-after-a-mended-split-is-delivered.md) | closed | [`VetoSweep.NoMisreadingIsDeliveredJustAfterAMendedSplit`](../../../tests/campaign/veto_sweep_test.cpp) |
 | [misreading-at-an-admission-is-delivered](misreading-at-an-admission-is-delivered.md) | closed | [`VetoSweep.AJoinerDisownsWhatIsReadAsItsOwn`](../../../tests/campaign/veto_sweep_test.cpp) |
 | [misreading-is-carried-on-past-its-veto](misreading-is-carried-on-past-its-veto.md) | closed | [`VetoSweep.NoMisreadingIsCarriedOnBySlowComputers`](../../../tests/campaign/veto_sweep_test.cpp) |
 | [misreading-past-a-senders-63rd-frame-is-delivered](misreading-past-a-senders-63rd-frame-is-delivered.md) | closed | [`VetoSweep.ASenderVetoesAnyNumberOfFramesInARound`](../../../tests/campaign/veto_sweep_test.cpp) |

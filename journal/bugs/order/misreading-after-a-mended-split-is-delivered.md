@@ -1,4 +1,4 @@
-# misreading-after-a-mended-split-is-delivered (open)
+# misreading-after-a-mended-split-is-delivered (closed)
 
 **Found by** a developer (a model), which aimed misreadings at waivers to test [another fix](misreading-at-an-admission-is-delivered.md).
 
@@ -12,4 +12,6 @@ By reading, that holds for any misread frame, but only waivers were tried.
 But `VetoSweep` then showed wrong bytes delivered with no second fault, which is worse than this bug. We have not traced why. The campaigns could not show it, since they aim no misreadings.
 The lead developer (a model) had merged it without running the C++ sweeps.
 
-**Test.** `VetoSweep.AMisreadingIsStillDeliveredJustAfterAMendedSplit`, an expected failure.
+**Fix.** A sender objects whenever it has a frame that no objection has followed: see [assents](../assents.md). The undone change had failed because the guardian held a third objection in a lone mailbox.
+
+**Test.** `VetoSweep.NoMisreadingIsDeliveredJustAfterAMendedSplit`.

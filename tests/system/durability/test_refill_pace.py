@@ -79,10 +79,6 @@ PLANS = {
 
 
 MARKS = {
-    "at the last moment, as the first computer flaps": pytest.mark.known_failure(
-        "the last flap spoils that computer's snapshot, and the next waits for the refill",
-        "recovery/rejoin-time",
-    ),
     "at the last moment, as a sensor flaps": pytest.mark.known_failure(
         "a flapping node's snapshots cost the refill about 250 messages, past the limit",
         "durability/lost",

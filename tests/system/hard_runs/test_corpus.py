@@ -160,9 +160,7 @@ def play(kestrel, binary, tmp_path):
     return run
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=marks_of(entry)) for name, entry in CORPUS.items() if "aims" in entry]
-)
+@pytest.mark.parametrize("name", [name for name, entry in CORPUS.items() if "aims" in entry])
 def test_its_aimed_faults_hit_and_every_promise_holds(play, expect_known, tmp_path, name):
     vehicle, file = files_of(name)
     print(f"kestrel run {vehicle} {tmp_path / 'aimed.toml'} --in-process --out replay")

@@ -101,9 +101,10 @@ def sent_by(nodes, after_us, trace):
     }
 
 
-VEILED = set(
-    "objection vouch veto beat life_sign warning summary testimony stand probe print question release".split()
-)
+VEILED = {
+    *"objection vouch veto hold beat life_sign warning summary".split(),
+    *"testimony stand probe print question release".split(),
+}
 
 
 def expect_greetings(frames, missed_founding=False):

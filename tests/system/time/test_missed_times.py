@@ -80,7 +80,9 @@ def test_brief_cuts_of_two_computers_cost_no_deadline(simulate, root, tmp_path):
 
 
 @pytest.mark.known_failure(
-    "a message that waits to share a round has no time for one", "timeliness/flagged-late"
+    "a message that waits to share a round has no time for a dispute",
+    "timeliness/flagged-late",
+    "timeliness/deadline",
 )
 def test_a_guarded_babbler_that_repeats_an_objection_costs_no_deadline(simulate, root, tmp_path):
     cut = fault("link_down", 100, node="computer-2", bus="both", for_ms=0.5)

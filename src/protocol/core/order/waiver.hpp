@@ -15,6 +15,7 @@ class Waiver {
     return !contains(named_by(waiver), node) &&
            std::ranges::any_of(vetoes_, [&](std::uint32_t veto) { return kWaiver.fits(waiver, veto); });
   }
+  void on_objection(Nanos at) { objected_at_ = at; }
   void on_veto(const Timing& timing, const can::Event& event) {
     in_a_row_ = event.at < std::exchange(heard_at_, event.at) + timing.confirm ? in_a_row_ + 1 : 1;
     vetoes_ = {print_of(event.frame), vetoes_[0]};
@@ -27,6 +28,8 @@ class Waiver {
   // another log, which could yet get a majority.
   void answer(const Context& context, const Chain& chain, const can::Frame& veto,
               Transmitter& transmitter) const {
+    // One that has missed the objection may have given the very frame that is to be vetoed.
+    if (heard_at_ > objected_at_ + context.timing.stall) return;
     if (in_a_row_ % kVetoesToAWaiver != 0 || !chain.trusted() ||
         chain.any_length_ending(kVeto.value(veto).place) >= chain.confirmed())
       return;
@@ -45,6 +48,7 @@ class Waiver {
   std::array<std::uint32_t, 2> vetoes_{};  // the last first
   unsigned in_a_row_ = 0;
   Nanos heard_at_ = kLongAgo;
+  Nanos objected_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core

@@ -1,0 +1,77 @@
+#include "protocol/core/order/dispute.hpp"
+
+#include "protocol/core/bus/congestion.hpp"
+
+namespace kestrel::protocol::core {
+
+[[gnu::noinline]] void Dispute::on_assent(Seat seat, const can::Frame& frame, Nanos at) {
+  const Plan& plan = context_.plan;
+  const std::optional<Length> length = chain_.any_length_ending(frame.extended ? frame.id : waited_.length);
+  if (!length || contains(chain_.differing(), seat) || (!frame.extended && length != waited_.length)) return;
+  const std::uint64_t digest = chain_.digest(*length);
+  // A short one that began before its sender knew of this round is for the one before. One that is long
+  // overdue may be for any.
+  const bool is_fresh =
+      at > waited_.confirmed_at + plan.timing.reaction + can::worst_bits(0) * plan.timing.bit &&
+      at < waited_.confirmed_at + plan.timing.confirm;
+  if (frame == assent_of(plan, seat, *length, digest, frame.base_id() > plan.hold_id(true)) ||
+      (is_fresh && frame == short_assent_of(plan, seat, digest))) {
+    assented_[seat] = std::max(assented_[seat], *length);
+    if (seat == context_.seat) told_ = std::max(told_, *length);
+  }
+}
+
+bool Dispute::is_open(Length length) const {
+  const NodeId sender = chain_.sender_at(length);
+  return sender != kNoNode && (context_.plan.seats_in(only(sender)) & chain_.vouchers_for(length)) == 0;
+}
+
+bool Dispute::may_be_vetoed(Length length) const {
+  return is_open(length) && std::ranges::count_if(assented_, [&](Length one) { return one >= length; }) <
+                                context_.plan.majority();
+}
+
+[[gnu::noinline]] Length Dispute::undisputed() const {
+  Length length = chain_.cleared();
+  if (!chain_.trusted()) return length;
+  while (length < waited_.length && (length >= withheld() || !may_be_vetoed(length + 1))) ++length;
+  return length;
+}
+
+[[gnu::noinline]] Length Dispute::last_data(Length after, Length until) const {
+  while (until > after && chain_.stream_at(until) == kNoStream) --until;
+  return until;
+}
+
+// One without data has nothing to veto, and only follows those before it.
+[[gnu::noinline]] void Dispute::hold_round(Nanos at) {
+  const Length before =
+      rounds_.empty() ? std::max(waited_.length, chain_.cleared()) : rounds_[rounds_.size() - 1].length;
+  const bool has_data = last_data(before, chain_.confirmed()) > before;
+  if (rounds_.empty() || (has_data && !rounds_.full()))
+    rounds_.push() = {.confirmed_at = waited_.confirmed_at};
+  Round& round = rounds_[rounds_.size() - 1];
+  round.length = chain_.confirmed();
+  if (has_data) round.confirmed_at = round.waits_from = at;
+}
+
+[[gnu::noinline]] void Dispute::on_error(Nanos at) {
+  const Nanos from = at + context_.plan.time_to_object_again() - context_.timing.objection;
+  for (std::size_t i = 0; i < rounds_.size(); ++i) {
+    if (rounds_[i].waits_from != kLongAgo) rounds_[i].waits_from = std::max(rounds_[i].waits_from, from);
+  }
+}
+
+// An objection waits behind whatever its adapter holds, and only an idle bus shows that all have sent that.
+[[gnu::noinline]] void Dispute::on_busy(Nanos at, Nanos busy_from) {
+  const Timing& timing = context_.timing;
+  if (at > busy_from + Congestion::longest(context_.plan)) return;  // a jam
+  for (std::size_t i = 0; i < rounds_.size(); ++i) {
+    Round& round = rounds_[i];
+    if (round.waits_from != kLongAgo && busy_from <= round.confirmed_at + timing.reaction)
+      round.waits_from =
+          std::max(round.waits_from, at + timing.reaction + 2 * timing.frame - timing.objection);
+  }
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,169 @@
+// What a veto shows, and when a reader may give a disputed message.
+#include <gtest/gtest.h>
+
+#include "bench.hpp"
+#include "idle_ports.hpp"
+#include "protocol/core/order/veto.hpp"
+#include "vehicle/random.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kSensor = 5;
+
+const Plan& plan() {
+  static const deploy::CoreLayout layout(bench_vehicle(kSensor));
+  return layout.plan();
+}
+
+// A node among five computers and a sensor with two streams. Its log begins confirmed.
+struct Party {
+  explicit Party(NodeId node) : context(plan(), node, {ports, ports, nullptr}, marks) { begin(); }
+
+  void begin() {
+    machine.begin(1, frame_of(1));
+    chain.begin(machine);
+    veto.on_log_lost(std::nullopt);
+    dispute.on_log_lost();
+    veto.on_new_log();
+    confirm();
+  }
+  void take(StreamId stream, std::uint32_t contents) {
+    chain.append(machine, {true, stream, contents}, kNever);
+  }
+  void confirm() {
+    for (const Seat seat : {0, 1, 2}) chain.on_vouch(seat, chain.vouch(plan().id(Kind::vouch, seat), {}));
+    dispute.on_confirmed(context.now);
+    give();
+  }
+  // Returns whether it has given all its log.
+  bool give() {
+    chain.give(context.now, dispute.clear(context.now));
+    return chain.cleared() == chain.length();
+  }
+  void hear_assent(Seat seat, std::uint64_t digest) {
+    dispute.on_assent(seat, assent_of(plan(), seat, chain.length(), digest), context.now);
+  }
+  // All that it has to say, once a majority has vouched for another log.
+  std::vector<can::Frame> vetoes() {
+    for (const Seat seat : {0, 1, 2})
+      chain.on_vouch(seat, kVouch.frame(plan().id(Kind::vouch, seat), {chain.length()}, 0));
+    veto.on_objection(false, context.now);
+    veto.on_question(false);
+    std::vector<can::Frame> sent;
+    while (transmitter.wanted() != 0) {
+      transmitter.poll(kNever);
+      for (std::optional<can::Frame>& box : ports.mailboxes) {
+        if (!box) continue;
+        if (!box->remote) sent.push_back(*box);
+        transmitter.on_sent(*std::exchange(box, std::nullopt));
+      }
+    }
+    return sent;
+  }
+  bool is_vetoed_by(std::span<const can::Frame> vetoes) {
+    return std::ranges::any_of(vetoes, [&](const can::Frame& frame) { return veto.on_veto(kSensor, frame); });
+  }
+
+  IdlePorts ports;
+  Marks marks;
+  std::vector<std::byte> memory = std::vector<std::byte>(1 << 16);
+  Arena arena{memory};
+  Context context;
+  Line line{context};
+  Transmitter transmitter{context, line, arena, 8};
+  Machine machine{plan(), arena};
+  Chain chain{plan(), arena};
+  Dispute dispute{context, chain, arena};
+  Veto veto{context, machine, chain, dispute, transmitter, arena};
+};
+
+// Its first frame is read as its other stream's, so the second is void. 16 bits would let six through.
+TEST(Dispute, AFrameThatIsReadAsAnotherStreamsHasAFullHash) {
+  Party sender(kSensor);
+  Party reader(0);
+  vehicle::Random random(1);
+  int missed = 0;
+  for (int i = 0; i < 200'000; ++i) {
+    for (Party* party : {&sender, &reader}) party->begin();
+    for (int frame = 0; frame < 2; ++frame) sender.take(0, static_cast<std::uint32_t>(random.next()));
+    reader.take(1, static_cast<std::uint32_t>(random.next()));
+    reader.veto.on_void(kSensor);
+    missed += reader.is_vetoed_by(sender.vetoes()) ? 0 : 1;
+  }
+  EXPECT_EQ(missed, 0);
+}
+
+TEST(Dispute, AReaderThatHasOnlyMissedAFrameIsNotVetoed) {
+  Party sender(kSensor);
+  Party reader(0);
+  for (std::uint32_t contents = 0; contents < 1000; ++contents) {
+    for (Party* party : {&sender, &reader}) party->begin();
+    for (Party* party : {&sender, &reader}) party->take(1, contents);
+    sender.take(0, ~contents);
+    const std::vector<can::Frame> vetoes = sender.vetoes();
+    ASSERT_EQ(vetoes.size(), 3);
+    ASSERT_FALSE(reader.is_vetoed_by(vetoes));
+  }
+}
+
+// A majority has vouched for a message of the sensor's, and somebody has objected.
+class Disputed : public testing::Test {
+ protected:
+  Disputed() {
+    reader.take(0, 7);
+    reader.dispute.on_objection();
+    reader.confirm();
+  }
+
+  Party reader{0};
+};
+
+TEST_F(Disputed, OnlyAMajoritysAssentsGiveIt) {
+  for (const Seat seat : {0, 4, 4, 2}) {
+    reader.context.now += 1h;
+    EXPECT_FALSE(reader.give());
+    reader.hear_assent(seat, reader.machine.digest());
+  }
+  EXPECT_TRUE(reader.give());
+}
+
+// A split may have kept each computer from hearing the others'.
+TEST_F(Disputed, AComputerThatStillHoldsItAssentsAgainAfterTheNextRound) {
+  reader.hear_assent(0, reader.machine.digest());
+  EXPECT_EQ(reader.dispute.awaited(), 0);
+  reader.take(kNoStream, 0);
+  reader.confirm();
+  EXPECT_NE(reader.dispute.awaited(), 0);
+}
+
+TEST_F(Disputed, AssentsToAnotherLogDoNotCount) {
+  for (const Seat seat : {0, 1, 2}) reader.hear_assent(seat, reader.machine.digest() + 1);
+  EXPECT_FALSE(reader.give());
+}
+
+TEST_F(Disputed, AShortAssentCountsOnlyIfItBeganAfterTheMajority) {
+  const auto hear_all = [&](Nanos at) {
+    for (const Seat seat : {0, 1, 2})
+      reader.dispute.on_assent(seat, short_assent_of(plan(), seat, reader.machine.digest()), at);
+    return reader.give();
+  };
+  EXPECT_FALSE(hear_all(50us));
+  EXPECT_TRUE(hear_all(100us));
+}
+
+TEST_F(Disputed, ACalmVouchCountsOnlyIfItIsForALaterFrame) {
+  const auto hear_all = [&] {
+    for (const Seat seat : {0, 1, 2}) reader.dispute.on_calm_vouch(seat, reader.chain.length());
+    reader.give();
+    return reader.dispute.holds();
+  };
+  EXPECT_TRUE(hear_all());
+  reader.take(kNoStream, 0);
+  EXPECT_FALSE(hear_all());
+}
+
+}  // namespace
+}  // namespace kestrel::protocol::core
