@@ -63,6 +63,14 @@ def draw_run(mode: str, seed: int) -> tuple[Table, Table, int]:
             first,
             draw_fault(draw, draw.choice(["crash", "pause", "link_down", "leave"]), at, pace, "gw-a"),
         ]
+    elif mode == "ending":  # the only computer stalls, and the run ends before the backlog is passed on
+        computer, length = draw.choice(GATEWAYS + ["fc-a"]), round(draw.uniform(700, 2000), 3)
+        vehicle["bound"], vehicle["hardware"]["rx_queue"] = {"crashes": 0}, draw.choice([32, 1024])
+        for node in (node for node in vehicle["node"] if "segment" not in node):
+            node["role"] = "computer" if node["name"] == computer else "sensor"
+        pause = {"kind": "pause", "node": computer, "at_ms": round(at * pace, 3), "for_ms": length}
+        end = at * pace + length + draw.uniform(1, 1000)
+        return vehicle, {"duration_s": round(end) / 1000, "seed": seed, "fault": [pause]}, pace
     else:
         times = [100 + draw.uniform(0, draw.choice([20, 100])) for _ in range(draw.randint(2, 5))]
         faults = [
@@ -111,7 +119,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kestrel", nargs="+", type=lambda name: Path(name).resolve())
     parser.add_argument("--out", type=Path, required=True, help="for the inputs that the last build fails")
-    parser.add_argument("--modes", default="spaced,aimed,wild", help=f"or none, or one of {SINGLE}")
+    parser.add_argument("--modes", default="spaced,aimed,wild", help=f"or none, ending, or one of {SINGLE}")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=3)

@@ -20,8 +20,9 @@ So addresses must be the same in each run, and differ between nodes.
 | The shared board is mapped only under one transport. | It has an address of its own. |
 | Python copies the environment, lists the script's folder, and compiles a module only the first time. | Objects come from a heap that begins afresh at `import kestrel`, before each of the user's modules, and at `run`. |
 | Python's cache of methods keeps a looked-up name until an older name displaces it. `"on_step"` has the size of an instance. | Instances have regions of their own. |
+| Kestrel reaches a C++ callback by several paths, and the pace decides which. | Before each callback, the stack goes down to the next multiple of 128 KiB from `kestrel::run`. |
 
-The last row was a surprise: with a fresh heap alone, one run of three still had its instances 64 bytes off.
+The row before that was a surprise: with a fresh heap alone, one run of three still had its instances 64 bytes off.
 At first classes got their regions only at `run`. A set that was filled while modules loaded then still varied, since an import lists the script's folder again once `__pycache__` has appeared. So each `class` statement is watched.
 
 Nodes differ by a small number, which shifts the stack, the heaps and, through the stack's limit, the libraries. The seed enters it too, so a campaign tries 16 placements.
@@ -34,6 +35,8 @@ Nodes differ by a small number, which shifts the stack, the heaps and, through t
 | Replace `operator new` alone | A program with a static C++ library has its own `delete`, which would be given our blocks. |
 | Preload an allocator | AddressSanitizer refuses to run unless it comes first. |
 | Number Python's objects as they are first hashed | Objects that are in a dictionary already must keep their hashes, and `id` would still vary. |
+| Leave a callback's stack out of the promise, as was done for a while | A second reader refused it. A callback may well sort pointers to its own variables among others. |
+| Run callbacks on a stack of their own | Debuggers, sanitizers and exceptions would each need help to cross it. An `alloca` needs none. |
 | Start programs through `ld.so`, to shift their own image | `/proc/self/exe` would be the loader. |
 
 ## What it costs

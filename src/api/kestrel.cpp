@@ -32,7 +32,13 @@ int exit_status_of(auto& program, auto serve) {
   // Never freed, since the program's destructor may come at exit.
   static auto* const kHosts = new std::list<Lasting>;
   Lasting& lasting = kHosts->emplace_back(program);
-  const bool failed = api::report_failure_of([&] { serve(lasting); }).has_value();
+  const auto fly = [&] {
+    if (!flatsat::Placement::from_environment())
+      node::stack_origin = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+    serve(lasting);
+  };
+  const bool failed = api::report_failure_of(fly).has_value();
+  node::stack_origin = 0;
   lasting.end(failed);
   return failed ? api::kExitFailed : 0;
 }

@@ -61,7 +61,7 @@ class LastingNode final : public node::Interposer {
   }
   void on_entries(node::Position first, std::span<const node::Entry> entries) override {
     ended_.last_time = host().now();
-    program_->on_entries(first, entries);
+    program_.call<&Application::on_entries>(first, entries);
   }
   [[nodiscard]] bool ignores(StreamId stream) override { return program_->ignores(stream); }
   void expect(StreamId stream) const override { program_->expect(stream); }
@@ -85,11 +85,11 @@ class LastingPlant final : public node::Plant, node::PlantHost {
     vehicle_ = host.vehicle();
     seed_ = host.seed();
     now_ = host.now();
-    program_->on_start(*this);
+    program_.call<&Plant::on_start>(static_cast<PlantHost&>(*this));
   }
   void on_step(Nanos span) override {
     now_ = host_->now();
-    program_->on_step(span);
+    program_.call<&Plant::on_step>(span);
   }
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }

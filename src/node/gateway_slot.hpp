@@ -41,14 +41,16 @@ struct Wish {
 
 // How a gateway stands.
 struct Standing {
-  Position seen = 0;        // the last position that it has delivered
-  bool paired = false;      // the other gateway is in the view
-  bool caught_up = true;    // no frame from before its last delivery is still in the controller's queue
-  bool in_group = true;     // the log has moved too lately for it to have been replaced
-  bool sure = true;         // and has since its last stall
-  bool going = false;       // it leaves, or is being switched off
-  bool holds_back = false;  // and only its work as a gateway keeps it, so it begins nothing new
-  bool may_report = true;   // a report would go at once
+  Position seen = 0;         // the last position that it has delivered
+  bool paired = false;       // the other gateway is in the view
+  bool caught_up = true;     // no frame from before its last delivery is still in the controller's queue
+  bool in_group = true;      // the log has moved too lately for it to have been replaced
+  bool sure = true;          // and has since its last stall
+  bool going = false;        // it leaves, or is being switched off
+  bool holds_back = false;   // and only its work as a gateway keeps it, so it begins nothing new
+  Nanos last_call = kNever;  // by then every frame must have been submitted, or counted as lost
+  Nanos run_ends = kNever;   // the same, if it is the other gateway's last call too
+  bool may_report = true;    // a report would go at once
 };
 
 }  // namespace kestrel::node

@@ -47,13 +47,12 @@ class SegmentReader {
   void shed() { gives_up_ = reads_; }
 
   void on_segment(const can::Event& event, Nanos arrived);
-  // Submits those that are due by then. Call after any of the above, and again at the time that it returns.
-  Nanos act(Host& host, Nanos due_by, const Standing& standing);
+  // Submits those that are due. Call after any of the above, and again at the time that it returns.
+  Nanos act(Host& host, const Standing& standing);
 
  private:
   // By so much the stack lets a message come early, and so the one before it late.
   static constexpr int kLatenessBits = 100;
-  static constexpr int kShortestFrameBits = 47;
   static constexpr Nanos kLookAgain = std::chrono::milliseconds(1);  // at what no event tells it of
 
   // A reading of the other gateway's.
@@ -72,6 +71,8 @@ class SegmentReader {
     return std::span(unmatched_).first(unmatched_count_);
   }
   void match_deliveries(Nanos now);
+  [[nodiscard]] std::uint32_t most_lost(const vehicle::Stream& stream, const can::Event& overrun,
+                                        Nanos arrived) const;
   [[nodiscard]] Wish wish_for(std::uint16_t lane, const Standing& standing) const;
   [[nodiscard]] Wish gap_of(std::uint16_t lane, const Standing& standing) const;
 
@@ -260,20 +261,24 @@ inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   slot.readings.lost.add_unknown(1);
 }
 
+// A gap may be too large, but never too small. Nothing shows whose the lost frames were, and any device may
+// have babbled meanwhile. An interface that is down has heard nothing.
+inline std::uint32_t SegmentReader::most_lost(const vehicle::Stream& stream, const can::Event& overrun,
+                                              Nanos arrived) const {
+  if (frames_lost_in(overrun) != 0 || overrun.working == 0) return frames_lost_in(overrun);
+  if (heard_at_ == kLongAgo) return 0;
+  const Nanos shortest = can::unstuffed_bits(stream.bytes) * segment_.bit_time();
+  return static_cast<std::uint32_t>((arrived - heard_at_) / shortest + 1);
+}
+
 inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
   for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
     const vehicle::Mapping& mapping = segment_.mappings[lane];
     ReadingLane& readings = slots_[lane].readings;
     if (mapping.command) continue;
-    // As many as the device can have sent: at its pace, or back to back if it has just broken that.
-    if (event.kind == can::EventKind::overrun && heard_at_ != kLongAgo) {
-      const Nanos shortest = kShortestFrameBits * segment_.bit_time();
-      const Nanos apart = readings.thinned_at() >= heard_at_ - readings.gap() ? shortest : readings.gap();
-      readings.lost.add_unknown(static_cast<std::uint32_t>((arrived - heard_at_) / apart + 1));
-    }
-    if (event.kind != can::EventKind::received ||
-        !vehicle_.streams[mapping.stream].is_carried_by(event.frame))
-      continue;
+    const vehicle::Stream& stream = vehicle_.streams[mapping.stream];
+    if (event.kind == can::EventKind::overrun) readings.lost.add_unknown(most_lost(stream, event, arrived));
+    if (event.kind != can::EventKind::received || !stream.is_carried_by(event.frame)) continue;
     // With a counter, only a retransmission is the same as the frame before it.
     if (readings.has_just_had(event.frame.data) && !mapping.counter.empty()) continue;
     readings.hear(event.frame.data, arrived);
@@ -284,12 +289,11 @@ inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
 }
 
 // One in each gap, so a device that babbles costs the group nothing.
-inline Nanos SegmentReader::act(Host& host, Nanos due_by, const Standing& standing) {
+inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
   const Nanos now = host.own_time();
   const bool is_ready = reads_ && standing.caught_up;
   if (is_ready && asked_) gives_up_ |= slots_[*asked_].readings.size() == 0 && slots_[*asked_].under_way == 0;
   gives_up_ &= standing.paired;
-  const Nanos patience = due_by > now ? Nanos{0} : vehicle_.hardware.deadline_recovery();
   Nanos next = kNever;
   for (std::size_t lane = 0; GatewaySlot & slot : slots_) {
     const StreamId stream = segment_.mappings[lane++].stream;
@@ -298,8 +302,10 @@ inline Nanos SegmentReader::act(Host& host, Nanos due_by, const Standing& standi
     const Nanos doubts_end = readings.doubted_since() + vehicle_.hardware.report_interval();
     doubts_end <= now ? readings.lose_doubted() : void(next = std::min(next, doubts_end));
     if (is_ready && !gives_up_) {
-      if (!standing.holds_back && readings.due() <= due_by) {
-        const can::Bytes data = readings.take(now, lateness_, patience);
+      readings.fit_until(standing.last_call, now);
+      const bool is_last = now >= standing.last_call && readings.count_before(standing.last_call) != 0;
+      if (is_last || (!standing.holds_back && readings.due() <= now)) {
+        const can::Bytes data = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
         const StreamId own = segment_.gateways[0] == host.self() ? stream : stream - 1;
         slot.next_serial = host.submit(own, std::span(data).first(vehicle_.streams[stream].bytes)) + 1;
         ++slot.under_way;

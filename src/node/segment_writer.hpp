@@ -47,10 +47,12 @@ class SegmentWriter {
   // It knows nothing of the commands before that. Without `logged`, the nodes do not agree on positions, so
   // there are no licences or fates.
   void on_joining(Position position, bool writes, bool logged);
+  // The other gateway has joined there, and so holds no earlier command.
+  void on_standby_joining(Position position) { shared_from_ = position; }
   // The other gateway is gone without a word.
   void inherit(Nanos now);
   // The other gateway has taken this one for gone.
-  void resign() { writes_ = inherits_ = gives_up_ = yielded_ = false; }
+  void resign() { despairs_ = writes_ = inherits_ = gives_up_ = yielded_ = false; }
   // It writes nothing more, and forgets what it holds.
   void stand_down();
   void on_command(Position position, std::uint16_t lane, const Entry& message, Nanos now);
@@ -81,6 +83,8 @@ class SegmentWriter {
   void forget_through(Position last);
   void move_set_points(SetPoint::State from, SetPoint::State to);
   [[nodiscard]] Nanos expiry(const Command& one) const;
+  [[nodiscard]] Nanos keeps_job_until() const;
+  [[nodiscard]] bool wants_to_yield() const { return gives_up_ || despairs_; }
 
   [[nodiscard]] const vehicle::Mapping& mapping_of(const Command& one) const {
     return segment_.mappings[one.lane];
@@ -120,20 +124,24 @@ class SegmentWriter {
   // Commands up to that position which it does not hold may still lack their fate, which is that one.
   std::optional<std::pair<Position, Fate>> forgotten_;
   Position licence_ = 0;
+  Position shared_from_ = 0;
   Position told_ = 0;  // the log has the fates up to there
   Nanos reported_at_ = kLongAgo;
   Nanos unlicensed_since_ = kNever;  // the next command
   Nanos quiet_at_ = kLongAgo;        // until then the other gateway may still be writing
   Nanos restores_until_ = kLongAgo;  // the set point in the mailbox
+  Nanos run_ends_ = kNever;
   bool logged_ = true;
   bool writes_ = false;
   bool inherits_ = false;  // it has yet to catch up with what it has inherited
-  bool gives_up_ = false;
-  bool yielded_ = false;  // in a report that is under way
+  bool gives_up_ = false;  // it is leaving
+  bool despairs_ = false;  // its controller fails, and a report would go at once
+  bool yielded_ = false;   // in a report that is under way
 };
 
 inline void SegmentWriter::on_joining(Position position, bool writes, bool logged) {
   licence_ = told_ = position;
+  shared_from_ = 0;
   writes_ = writes;
   logged_ = logged;
   // On stock adapters it reports even if there can be none, which shows the checker that it makes reports.
@@ -158,7 +166,7 @@ inline void SegmentWriter::inherit(Nanos now) {
 }
 
 inline void SegmentWriter::stand_down() {
-  writes_ = inherits_ = gives_up_ = yielded_ = false;
+  despairs_ = writes_ = inherits_ = gives_up_ = yielded_ = false;
   size_ = 0;
   for (GatewaySlot& slot : slots_) slot.set_point.reset();
 }
@@ -204,13 +212,17 @@ inline void SegmentWriter::on_report(const SegmentReport& report, bool own, bool
   writes_ = !(own && paired);
   inherits_ = gives_up_ = yielded_ = false;
   mailbox_.forget_failures();
-  for (Command& one : commands()) one.tried |= !logged_ || one.position <= licence_;
+  for (Command& one : commands()) {
+    one.tried |= !logged_ || one.position <= licence_;
+    if (logged_ && one.position > told_ && one.fate == Fate::dropped) one.fate.reset();  // the heir decides
+  }
 }
 
 inline Wish SegmentWriter::wish(const Standing& standing) const {
-  if (!writes_ || !standing.caught_up) return {};
+  // The next report that the rate allows is kept for the yield.
+  if (!writes_ || !standing.caught_up || (wants_to_yield() && !mailbox_.is_empty())) return {};
   const std::span<Command> decided = commands().first(size_ - waiting().size());
-  SegmentReport report{.licence = gives_up_ || standing.holds_back ? licence_ : standing.seen};
+  SegmentReport report{.licence = wants_to_yield() || standing.holds_back ? licence_ : standing.seen};
   const auto tell = [&](Position position, Fate fate) {
     if (report.has_fate() && report.fate() != fate) return false;
     report.kind = SegmentReport::kind_of(fate);
@@ -223,13 +235,18 @@ inline Wish SegmentWriter::wish(const Standing& standing) const {
     changes += decided[place].fate != decided[place - 1].fate ? 1 : 0;
   const bool folds = changes > kMostChanges;
   if (forgotten_) tell(forgotten_->first, folds ? Fate::uncertain : forgotten_->second);
-  const bool tells_all = std::ranges::all_of(
+  const auto untold = std::ranges::find_if_not(
       decided, [&](const Command& one) { return tell(one.position, folds ? Fate::uncertain : *one.fate); });
-  report.yields = gives_up_ && mailbox_.is_empty() && tells_all;
+  // The heir finds the other fates out for itself, but might write such a command again.
+  report.yields = wants_to_yield() && std::none_of(untold, decided.end(), [&](const Command& one) {
+                    return one.fate == Fate::written && !mapping_of(one).repeat;
+                  });
   if (report.yields) {
     // It takes its licence back, for all that it knows to be untouched.
     report.licence = told_;
-    for (const Command& one : commands()) report.licence = one.tried ? one.position : report.licence;
+    for (const Command& one : commands()) {
+      if (one.tried || one.fate.value_or(Fate::dropped) != Fate::dropped) report.licence = one.position;
+    }
   }
   const auto is_plain = [&](const Command& one) {
     return mapping_of(one).repeat && one.fate == Fate::written;
@@ -245,7 +262,7 @@ inline Wish SegmentWriter::wish(const Standing& standing) const {
     return {report, kLongAgo};
   if (!report.has_fate()) return {};
   // Set points come often, and one report does for many.
-  const bool may_wait = !gives_up_ && !standing.going && std::ranges::all_of(decided, is_plain) &&
+  const bool may_wait = !wants_to_yield() && !standing.going && std::ranges::all_of(decided, is_plain) &&
                         decided.size() < vehicle::kMaxWaitingCommands;
   return {report, may_wait ? reported_at_ + vehicle_.hardware.report_interval() : kLongAgo};
 }
@@ -253,6 +270,7 @@ inline Wish SegmentWriter::wish(const Standing& standing) const {
 inline void SegmentWriter::on_submitted(const SegmentReport& report, Nanos now) {
   reported_at_ = now;
   yielded_ = report.yields;
+  despairs_ = false;
   move_set_points(SetPoint::State::overwritten, SetPoint::State::reported);
 }
 
@@ -321,11 +339,26 @@ inline Nanos SegmentWriter::act(Nanos now, const Standing& standing) {
   }
   if (!standing.caught_up) return mailbox_.due();
   // It goes on trying for as long as it could not yield anyway.
-  gives_up_ =
-      standing.paired && (gives_up_ || (standing.may_report && mailbox_.failing_for(now) >= patience()));
+  despairs_ = standing.paired && standing.may_report &&
+              (despairs_ || (mailbox_.failing_for(now) >= patience() && now >= keeps_job_until()));
+  gives_up_ &= standing.paired;
+  run_ends_ = standing.run_ends;
   count_licence_wait(now);
   const Nanos next = write_next(now, standing);
   return std::min(next, mailbox_.due());
+}
+
+// To yield is to lose the commands that only this gateway holds. So it goes on trying those, for as long as
+// that leaves the other gateway time for the ones that both hold.
+inline Nanos SegmentWriter::keeps_job_until() const {
+  bool holds_alone = false;
+  for (const Command& one : waiting()) {
+    if (one.fate || (mapping_of(one).repeat && set_point_of(one) == nullptr)) continue;
+    if (one.position > shared_from_)
+      return holds_alone ? one.given + segment_.command_timeout - 2 * patience() : kLongAgo;
+    holds_alone = true;
+  }
+  return holds_alone ? kNever : kLongAgo;
 }
 
 // A command's timeout is for the segment, so it does not run while the log is awaited.
@@ -338,7 +371,7 @@ inline void SegmentWriter::count_licence_wait(Nanos now) {
 }
 
 inline Nanos SegmentWriter::expiry(const Command& one) const {
-  const Nanos latest = one.given + longest_wait_;
+  const Nanos latest = std::min(one.given + longest_wait_, run_ends_);
   return inherits_ || !is_licensed(one) ? latest : std::min(one.expires, latest);
 }
 
@@ -355,7 +388,7 @@ inline void SegmentWriter::give_up_on_expired(Nanos now) {
 inline Nanos SegmentWriter::watch_mailbox(Nanos now, const Standing& standing) {
   const Command* one = find(mailbox_.position());
   const Nanos expires = std::max(one != nullptr && !one->fate ? expiry(*one) : kLongAgo, restores_until_);
-  if (expires <= now || gives_up_ || !standing.in_group) mailbox_.withdraw(now);
+  if (expires <= now || wants_to_yield() || !standing.in_group) mailbox_.withdraw(now);
   if (!mailbox_.is_trying()) return kNever;
   return std::min(expires, now + std::max(patience() - mailbox_.failing_for(now), kLookAgain));
 }
@@ -365,7 +398,7 @@ inline Nanos SegmentWriter::write_next(Nanos now, const Standing& standing) {
   if (!mailbox_.is_empty()) return watch_mailbox(now, standing);
   give_up_on_expired(now);
   count_licence_wait(now);
-  if (gives_up_) return kNever;
+  if (wants_to_yield()) return kNever;
   const Command* head = waiting().empty() ? nullptr : waiting().data();
   // In the agreed order, and so before a command that came after it.
   SetPoint* restored = nullptr;

@@ -195,8 +195,8 @@ std::optional<can::Event> Socket::receive() {
     event = event_of(frame, (message.msg_flags & MSG_CONFIRM) != 0);
     if (event) event->started = event->at = at;
     const std::uint32_t dropped = note_in<std::uint32_t>(message, SO_RXQ_OVFL).value_or(dropped_);
-    if (std::exchange(dropped_, dropped) != dropped)
-      after_overrun_ = std::exchange(event, can::Event{.at = at, .kind = can::EventKind::overrun});
+    if (const std::uint32_t lost = dropped - std::exchange(dropped_, dropped); lost != 0)
+      after_overrun_ = std::exchange(event, can::overrun_of(lost, 0, at));
   }
 }
 

@@ -85,8 +85,10 @@ bool Gateways::had_its_chance(const Segment& segment, const Command& command) co
   const vehicle::Segment& plan = plan_of(segment);
   const Nanos since = command.given - vehicle.longest_command_wait(plan);
   const Nanos silence = segment.errors.since(since) ? kLongestSilenceBits * plan.bit_time() : Nanos{0};
-  return !command.late && (segment.busy - command.busy_before + silence < plan.command_timeout / 2 ||
-                           context_->situation.now() < command.given + plan.command_timeout / 2);
+  // The end of the run cuts a timeout short.
+  const Nanos allowed = std::min(plan.command_timeout, segment.ended_at - command.given);
+  return !command.late && (segment.busy - command.busy_before + silence < allowed / 2 ||
+                           context_->situation.now() < command.given + allowed / 2);
 }
 
 void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos at) {
@@ -98,10 +100,11 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
         fmt::format("the command {} at position {} was told to be {}, {}", wire::format_frame(command.frame),
                     command.position, record::name_of(fate, vehicle::kFateNames), why));
   };
-  note_idle(segment, at);
-  check_wait(segment, command);
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const vehicle::Segment& plan = plan_of(segment);
+  // A frame may be on the cable, whose line comes only at its end.
+  note_idle(segment, at - can::worst_bits(8, true) * plan.bit_time());
+  check_wait(segment, command);
   const bool had_room = tells_ && fate != Fate::written && had_its_chance(segment, command);
   // A whole batch is uncertain if fates have changed faster than reports can go.
   const Nanos batch_since = since - 2 * vehicle.hardware.report_interval();

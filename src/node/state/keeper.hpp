@@ -34,15 +34,15 @@ class Keeper {
   void reset() {
     doubt_ = kNowhere;
     if (witness_ != nullptr) witness_->on_reset();
-    machine_->reset();
+    machine_.call<&Machine::reset>();
   }
   void apply(Position position, Entry input) {
     input.late = input.copy = false;  // they differ from node to node
     if (witness_ != nullptr) witness_->on_applied(position);
-    machine_->apply(position, input, vehicle_.streams[input.stream].name);
+    machine_.call<&Machine::apply>(position, input, vehicle_.streams[input.stream].name);
   }
   void save() {
-    const std::size_t size = machine_->save(image_.room());
+    const std::size_t size = machine_.call<&Machine::save>(image_.room());
     if (size > image_.room().size()) fail("needs more than the `bytes` of its [[state]]: at least ", size);
     image_.seal(size, doubt_);
     if (witness_ != nullptr) witness_->on_saved(image_);
@@ -50,7 +50,7 @@ class Keeper {
   void load() {
     doubt_ = image_.doubt();
     if (witness_ != nullptr) witness_->on_loaded(image_);
-    if (!machine_->load(image_.bytes()))
+    if (!machine_.call<&Machine::load>(image_.bytes()))
       fail("needs a new name for a new layout: the program cannot load its checkpoint, of size ",
            image_.bytes().size());
   }
@@ -60,13 +60,13 @@ class Keeper {
   void enter_step(Position position) {
     machine_.target->in_step_ = true;
     if (witness_ != nullptr) witness_->on_in_step(position, doubt_ != kNowhere);
-    if (doubt_ != kNowhere) machine_->on_doubt(doubt_);
-    machine_->on_in_step(position);
+    if (doubt_ != kNowhere) machine_.call<&Machine::on_doubt>(doubt_);
+    machine_.call<&Machine::on_in_step>(position);
   }
   void leave_step() {
     if (!std::exchange(machine_.target->in_step_, false)) return;
     if (witness_ != nullptr) witness_->on_out_of_step();
-    machine_->on_out_of_step();
+    machine_.call<&Machine::on_out_of_step>();
   }
 
   [[nodiscard]] bool in_step() const { return machine_.target->is_in_step(); }

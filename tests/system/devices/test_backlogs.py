@@ -15,6 +15,7 @@ from pair import (
     fault,
     frames,
     in_gaps,
+    reports,
     set_points,
 )
 
@@ -44,6 +45,78 @@ def test_a_gateway_does_not_stay_behind_a_device_that_leaves_it_no_room(fly):
     assert in_gaps(history) == len(sent) - len(submits)
     assert 1 <= len(sent) - len(submits) <= 4 and data(submits[:550]) == data(sent[:550])
     assert submits[-1]["data"] == sent[-1]["data"] and submits[-1]["t"] < sent[-1]["t"] + 1100
+
+
+def lone_computer(hardware):
+    """The reader is the only computer, so no pause removes it."""
+    nodes = NODES.replace(', role = "computer"', "").replace("crashes = 1", "crashes = 0")
+    nodes = nodes.replace('{name = "gw-a"}', '{name = "gw-a", role = "computer"}')
+    return f"hardware = {{{hardware}}}" + nodes.replace("control = 10", "control = 80")
+
+
+def gaps_of(history, stream):
+    told = reports(history, "gw-a")
+    return sum(one["count"] for one in told if (one["kind"], one.get("stream")) == ("gap", stream))
+
+
+@pytest.mark.parametrize("adapter", ["", 'adapter = "stock", reaction_us = 500, '], ids=["own", "stock"])
+def test_a_backlog_that_outlasts_the_run_is_told(fly, adapter):
+    ids = {f"speed{n}": 0x181 + n for n in range(6)}
+    streams = "}, {".join(
+        SPEED.replace("speed", name).replace("0x181", str(can_id)) + "period_ms = 40"
+        for name, can_id in ids.items()
+    )
+    nodes = lone_computer(adapter + "rx_queue = 1024")
+    history = fly(streams, fault("pause", "gw-a", 300, for_ms=1200), duration_s=1.6, nodes=nodes)
+    for name, can_id in ids.items():
+        sent, got = data(frames(history, f"{can_id:X}")), data(delivered(history, name, "gw-a"))
+        assert got[-15:] == sent[-15:] and 0 < len(sent) - len(got) <= gaps_of(history, name)
+
+
+def test_a_babble_behind_a_full_queue_is_counted(fly):
+    nodes = lone_computer("rx_queue = 8").replace('["gw-a", "gw-b"]', '["gw-a"]')
+    babble = 'kind = "babble", node = "wheel", own_frames = true, at_ms = 210, for_ms = 30'
+    history = fly(
+        SPEED + "period_ms = 10", fault("pause", "gw-a", 100, for_ms=150), babble, duration_s=0.5, nodes=nodes
+    )
+    missing = len(frames(history, "181")) - len(delivered(history, "speed", "gw-a"))
+    assert missing > 200 and gaps_of(history, "speed") == missing
+
+
+def test_a_writer_with_slow_reports_yields_in_its_first(fly):
+    """Its set points then have three fates, and a report has one."""
+    streams = TORQUE.replace("control", "bulk") + "period_ms = 3, repeat = true"
+    nodes = NODES.replace("control = 10", "bulk = 200").replace(
+        "1_000_000", "1_000_000, command_timeout_ms = 30"
+    )
+    for at in range(200, 300, 13):
+        deaf = fault("link_down", "gw-a", at, segment="wheels", for_ms=27)
+        history = fly(
+            f"{streams}}}, {{{SPEED.replace('control', 'bulk')}period_ms = 20",
+            deaf,
+            duration_s=0.5,
+            nodes=nodes,
+        )
+        times = [line["t"] / 1000 for line in frames(history, "201")]
+        assert max(later - one for one, later in zip(times, times[1:])) < 35
+
+
+def test_commands_that_would_outlast_the_run_are_dropped(fly):
+    nodes = NODES.replace("1_000_000", "20_000, command_timeout_ms = 5000")
+    history = fly(TORQUE + "period_ms = 2", duration_s=0.5, nodes=nodes)
+    told = fates(history)
+    assert len(told) == 250 and told.count("written") > 150 and told[-1] == "dropped"
+
+
+def test_a_writer_that_is_cut_off_keeps_the_commands_that_a_joiner_lacks(fly):
+    away = fault("crash", "gw-b", 20, restart_after_ms=110)
+    for length in 45, 70, 400:
+        deaf = fault("link_down", "gw-a", 104, segment="wheels", for_ms=length)
+        history = fly(TORQUE + "period_ms = 5", away, deaf, duration_s=0.6)
+        back, got = views(history)[-1], set_points(history)
+        assert 120 < back < 145 and got == sorted(set(got))
+        lost = [line["t"] / 1000 for n, line in enumerate(delivered(history, "torque")) if n not in got]
+        assert all(100 < t < back for t in lost) if length == 400 else not lost
 
 
 @pytest.mark.parametrize("node", ["gw-a", "gw-b"])

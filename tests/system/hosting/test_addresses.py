@@ -15,9 +15,9 @@ NATIVE_PLACES = r"""
 #include <stdlib.h>
 #include <string.h>
 static int global;
-static void* local;  // of main
 static void show(void) {
-  printf("at %p %p %p", (void*)&global, local, (void*)stdout);
+  int local;
+  printf("at %p %p %p", (void*)&global, (void*)&local, (void*)stdout);
   for (size_t size = 8; size < 400000; size += size / 2) printf(" %p", malloc(size));
   printf("\n");
 }
@@ -39,7 +39,6 @@ print("at", *map(id, [Thing() for _ in range(50)]))
 NODES = {
     "c": """#include <kestrel.h>
         int main(void) {
-          local = __builtin_frame_address(0);
           kestrel_start(NULL);
           for (int step = 1; kestrel_sleep_until(step * 40000000L) == KESTREL_OK; ++step) {
             show();
@@ -54,7 +53,7 @@ NODES = {
             if (at % 16 == 0) show();
           }
         };
-        int main() { local = __builtin_frame_address(0); return kestrel::run<Node>(); }""",
+        int main() { return kestrel::run<Node>(); }""",
     "python": """class Node(kestrel.Application):
     def on_deliver(self, message):
         if message.position % 16 == 0:
@@ -64,7 +63,6 @@ kestrel.run(Node())""",
 PLANTS = {
     "c": """#include <kestrel.h>
         int main(void) {
-          local = __builtin_frame_address(0);
           int64_t span;
           kestrel_plant_start();
           while (kestrel_plant_step(&span) == KESTREL_OK) show();
@@ -75,7 +73,7 @@ PLANTS = {
           void on_start(kestrel::node::PlantHost&) override {}
           void on_step(kestrel::Nanos) override { show(); }
         };
-        int main() { local = __builtin_frame_address(0); return kestrel::run<Plant>(); }""",
+        int main() { return kestrel::run<Plant>(); }""",
     "python": """class Plant(kestrel.Plant):
     def on_step(self, span_ns):
         show()
