@@ -29,6 +29,16 @@ That had a price. A program could no longer signal to an outside process through
 | Make it there, and then undo it | Nothing says which process wrote a file, so the other's answer would be undone too. |
 | **Keep it in a copy, and after two seconds link each folder's new files into the other** | Taken. The links to the copy go when the start ends, so the runs find only what others wrote. No run follows another campaign's links. |
 
+## Fleets
+
+A fleet's vehicles still shared the directory, so the same program failed there. Each now gets the same kind of copy, and three things differ.
+
+- Only the programs change directory. The bus stays, so its relative paths, and the directory that a replay is told, are the user's.
+- A fleet is resumed. So what the programs have written is kept in the vehicle's folder, and laid over the next copy. After a kill the next start does that, from a list of the copied files that is stored beside them.
+- The copy lies beside the vehicle's folder, and not in it. It has links to every folder above, and a pool copies and sends a vehicle's folder whole.
+
+A file that a program deletes is back after a resume. A script or module is linked, so a program that rewrites one still shares it.
+
 ## Programs that change
 
 Copying the programs would move them away from their libraries and modules. So each run looks at their inodes and times before and after. If those differ, the run is flown again,

@@ -54,6 +54,8 @@ The further run of each worker depends on chance, so only the printed verdict co
 - **A rehearsal can use up a crash that happens only once.** An old test showed that: the fleet passed, with a warning. Such a job now cannot pass.
 - **The submitter's own flights write files.** A log that travelled then looked edited, which switched every comparison off, and a new file became a decoy. A model tester found both.
   The decoys are now listed before the first flight, and what such a flight writes is no edit.
+- **A script was never taken for an output,** so a program that generates a module switched the comparisons off, even one that had failed on the submitter. One that the rehearsal writes is now an output, and no change excuses a failure on the submitter alone.
+- **A fleet's sorts left out its files.** A vehicle with its own arguments or scenario, which the user had set apart on purpose, was never compared. Sorts now have every input, the marks, and whether the view changed.
 - **A fleet's rehearsal was a campaign's run,** and so ignored `--stall-limit`. It is now flown as the fleet's vehicles are.
 
 A fleet's vehicle is compared after it has landed, and not by a standby on the submitter. The command need not be running during the flight, the journal of injections is then complete, and the sort is known.

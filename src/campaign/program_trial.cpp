@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "campaign/relay.hpp"
-#include "campaign/working_copy.hpp"
+#include "shard/working_copy.hpp"
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -50,7 +50,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   sim::RunOptions options;
   options.folder = folder / "run";
   options.escort.on_mark = on_mark;
-  std::optional<WorkingCopy> copy;
+  std::optional<shard::WorkingCopy> copy;
   std::optional<Relay> relay;
   const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
   if (has_programs(job.vehicle)) {
@@ -86,7 +86,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   const int status = sim::run(job, options);
   relay.reset();
   const std::string text = fs::exists(result) ? vehicle::read_text(result) : "";
-  if (copy && !outputs.empty()) copy->keep_changes(outputs);
+  if (copy && !outputs.empty()) shard::WorkingCopy::keep_changes(folder / kWorkingFolder, outputs);
   fs::remove_all(folder);
   if (text.empty())
     throw std::runtime_error(fmt::format("the run ended with status {}, and no verdict", status));

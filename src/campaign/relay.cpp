@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "campaign/scratch.hpp"
+#include "shard/working_copy.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -31,7 +31,7 @@ void show_files(const fs::path& from, const fs::path& in) {
 void remove_links(const fs::path& real, const fs::path& copy) {
   for_each_entry(real, [&](const fs::path& link) {
     std::error_code gone;
-    if (is_relayed(link) && (read_symlink(link, gone).parent_path() == copy || !exists(link, gone)))
+    if (shard::WorkingCopy::is_link_into_one(link) && (read_symlink(link, gone).parent_path() == copy || !exists(link, gone)))
       remove(link, gone);
   });
 }
@@ -50,14 +50,6 @@ Relay::Relay(fs::path real, fs::path copy)
 Relay::~Relay() {
   process_ = {};
   remove_links(real_, copy_);
-}
-
-bool is_relayed(const fs::path& path) {
-  std::error_code no_link;
-  const fs::path target = read_symlink(path, no_link);
-  return std::ranges::adjacent_find(target, [](const fs::path& outer, const fs::path& inner) {
-           return outer.string().starts_with(kRunPrefix) && inner == kWorkingFolder;
-         }) != target.end();
 }
 
 }  // namespace kestrel::campaign

@@ -23,7 +23,4 @@ class Relay {
   os::Child process_;
 };
 
-// Whether that is a link of some campaign's Relay, which no other run may follow.
-bool is_relayed(const std::filesystem::path& path);
-
 }  // namespace kestrel::campaign

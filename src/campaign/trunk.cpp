@@ -5,7 +5,7 @@
 #include <sys/wait.h>
 
 #include "branch/tree.hpp"
-#include "campaign/working_copy.hpp"
+#include "shard/working_copy.hpp"
 #include "sim/affinity.hpp"
 #include "vehicle/scenario_file.hpp"
 
@@ -31,7 +31,7 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
   TrialWatch watch(base.vehicle, around);
   branch::Tree::Options options{
       {watch.observers().begin(), watch.observers().end()}, watch.on_mark(), {}, {}};
-  std::optional<WorkingCopy> copy;
+  std::optional<shard::WorkingCopy> copy;
   os::Fd core;
   if (has_programs(base.vehicle)) {
     options.programs_root = folder / "programs";
@@ -50,7 +50,7 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
           parse_scenario(request.at("scenario").get<std::string>(), base.vehicle);
       const Tally tally = watch.tally(tree.finish(scenario));
       if (const std::string outputs = request.at("outputs"); copy && !outputs.empty())
-        copy->keep_changes(outputs);
+        shard::WorkingCopy::keep_changes(options.programs_root / kWorkingFolder, outputs);
       return Json(tally);
     };
     tree.grow_until(Nanos{request.at("parting").get<std::int64_t>()});

@@ -9,6 +9,7 @@
 
 #include "fleet/earlier_fleet.hpp"
 #include "fleet/marshal.hpp"
+#include "fleet/own_directory.hpp"
 #include "fleet/roll.hpp"
 #include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
@@ -196,7 +197,7 @@ class Fleet {
         member.options.pin = false;
         member.options.shared_cores = shared_cores_;
       }
-      return sim::run(member.job, member.options);
+      return run_in_own_directory(member.job, member.options);
     });
     pids_[index] = vehicle.pid();
     running_.emplace(index, std::move(vehicle));

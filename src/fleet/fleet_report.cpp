@@ -173,13 +173,16 @@ void write_junit(const shard::Merged& merged, const Json& fleet, const junit::Ga
 }  // namespace
 
 std::string sort_of(const Json& summary) {
+  const Json& inputs = summary.at("inputs");
+  if (std::ranges::none_of(inputs, [](const Json& input) { return input.at("role") == "program"; }))
+    return "";
   std::string sort;
-  for (const Json& input : summary.at("inputs")) {
-    if (input.at("role") == "program") sort += input.at("sha256").get<std::string>() + ' ';
-  }
-  if (sort.empty()) return sort;
-  for (const char* key : {"violations", "refused", "late", "group_restarts", "exclusions"})
+  for (const Json& input : inputs) sort += input.at("sha256").get<std::string>() + ' ';
+  for (const char* key : {"violations", "refused", "unknown", "late", "group_restarts", "exclusions"})
     sort += summary.at(key) != 0 ? key : "-";
+  sort += summary.at("views") > 1 ? "views" : "-";
+  const Json reached = summary.value("reached", Json::object());
+  for (const auto& mark : reached.items()) sort += Json(mark.key()).dump();
   return summary.at("program_failures").empty() ? sort : sort + "failed";
 }
 

@@ -62,7 +62,11 @@ Finding compare(const Job& job, const Flights& flights) {
   if (own == pooled) return {same};
   const bool fails_alike = own.failures == pooled.failures;
   if (fails_alike && !job.rehearsal.history_repeats) return {unknown, kNoRepeat};
-  if (std::string change = change_since_submission(job); !change.empty()) return {unknown, change};
+  if (std::string change = change_since_submission(job); !change.empty()) {
+    if (fails_alike || own.failures.empty()) return {unknown, change};
+    // The programs may have made that change themselves.
+    return {differs, fmt::format("{}, and {}", change, contrast(own, pooled)), true};
+  }
   const Trace rehearsed = flights.rehearse_again();
   if (job.rehearsal.failures_repeat && rehearsed.failures != job.rehearsal.trace.failures)
     return {unknown, "what your programs read on this machine has changed since the job was submitted"};

@@ -84,6 +84,15 @@ void put_on_path(const Workplace& place, const Job& job, const std::string& name
   ::setenv("PATH", (path == nullptr ? folder : folder + ":" + path).c_str(), 1);
 }
 
+void note_written(Job& job, fs::file_time_type began, bool also_code) {
+  for (const File& file : job.files) {
+    std::error_code gone;
+    const bool is_code = file.executable || file.path.ends_with(".py");
+    if ((also_code || !is_code) && fs::last_write_time(file.path, gone) >= began && !gone)
+      job.rehearsal.outputs.insert(file.path);
+  }
+}
+
 }  // namespace
 
 std::string sha256_of(std::string_view bytes) {
@@ -159,17 +168,11 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
     file.sha256 = sha256_of(bytes);
     file.bytes = bytes.size();
   }
-  note_outputs(job, began);
+  // These flights are short, so even a module that has changed in them is the programs' own work.
+  note_written(job, began, true);
 }
 
-void note_outputs(Job& job, fs::file_time_type began) {
-  for (const File& file : job.files) {
-    std::error_code gone;
-    if (!file.executable && !file.path.ends_with(".py") && fs::last_write_time(file.path, gone) >= began &&
-        !gone)
-      job.rehearsal.outputs.insert(file.path);
-  }
-}
+void note_outputs(Job& job, fs::file_time_type began) { note_written(job, began, false); }
 
 std::string file_left_behind(const Job& job, std::string failure) {
   // After an arrow, Python names the target of a rename or a link, which need not have existed.

@@ -22,9 +22,19 @@ namespace {
 namespace fs = std::filesystem;
 
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
-constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr",      record::kVolumeFolder,
-                               kJournalFile,   "disks",       kSpareDisks,      "logs",
-                               "id",           "token",       link::kLivesFile, link::kProgramFiles};
+constexpr std::array kRunFiles{"summary.json",
+                               "report.html",
+                               "record.kr",
+                               record::kVolumeFolder,
+                               kJournalFile,
+                               "disks",
+                               kSpareDisks,
+                               "logs",
+                               "id",
+                               "token",
+                               link::kLivesFile,
+                               link::kProgramFiles,
+                               link::kWorkingFiles};
 
 std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::path& folder) {
   std::map<std::uint64_t, fs::path, std::greater<>> shelves;

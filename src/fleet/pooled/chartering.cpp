@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/own_directory.hpp"
 #include "fleet/pooled/resume.hpp"
 #include "pool/client.hpp"
 #include "provenance/provenance.hpp"
@@ -107,7 +108,10 @@ std::optional<Charter> charter_to_follow(const Spec& spec, pool::Job& job, pool:
 
 Charter new_charter(const Spec& spec, pool::Job& job, bool standby) {
   Charter charter{"", pool::unique_name(), spec.folder, static_cast<std::uint64_t>(spec.vehicles), standby};
-  if (spec.resume) charter.resumed = stamps_of_runs(spec.folder);
+  if (spec.resume) {
+    for (const auto& [item, run] : runs_to_resume(spec.folder)) close_own_directory(run);
+    charter.resumed = stamps_of_runs(spec.folder);
+  }
   draft_papers(spec.folder, job);
   if (spec.resume) {
     charter.earlier = set_verdicts_aside(spec.folder, charter.resumed);

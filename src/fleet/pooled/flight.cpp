@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "fleet/own_directory.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::fleet::pooled {
@@ -34,7 +35,7 @@ Flight::Flight(const Member& member, const fs::path& earlier, fs::path place, bo
                       std::bind_front(&Escort::visit, &escort),
                       std::bind_front(&Escort::has_cut_it_short, &escort)};
     options.on_verdict = std::bind_front(&Escort::conclude, &escort);
-    return sim::run(member.job, options);
+    return run_in_own_directory(member.job, options);
   });
 }
 
@@ -43,6 +44,7 @@ Flight::~Flight() {
   ::munmap(&progress, sizeof progress);
   std::error_code left;  // until the job's end
   fs::remove_all(folder, left);
+  fs::remove_all(own_directory_of(folder), left);
 }
 
 void Flight::send(const Orders& orders) try {

@@ -200,6 +200,27 @@ def test_so_it_is_in_a_fleet(pool):
     assert "vehicle-006: LOST" in command.output()
 
 
+@pytest.mark.parametrize("own", ["--vehicle-file=3=variant.toml", "--scenario-file=3=crash.toml"])
+def test_a_vehicle_with_files_of_its_own_is_compared(pool, own):
+    desk = Desk(pool, f"if os.sys.argv[1:] or self.node.life > 1: {DISTANT}", AFTER_IT - 4)
+    (desk.folder / "variant.toml").write_text(VEHICLE.replace('gauge.py"', 'gauge.py", "variant"'))
+    (desk.folder / "crash.toml").write_text(
+        'fault = [{kind = "crash", node = "gauge", at_ms = 20, restart_after_ms = 20}]'
+    )
+    command = desk.start([*FLEET[:-1], 3, own], "pooled")
+    command.wait(2)
+    assert "vehicle-003: LOST" in command.output()
+
+
+@pytest.mark.parametrize("tick", [1, AFTER_IT - 1], ids=["early", "late"])
+def test_a_module_that_a_program_writes_hides_no_failure(pool, tick):
+    desk = Desk(pool, "assert 'GAIN' not in os.environ", AFTER_IT)
+    desk.add_line(f"self.ticks == {tick} and open('table.py', 'w').write(f'BY = {{os.getpid()}}')")
+    (desk.folder / "table.py").write_text("BY = 0")
+    for words in CAMPAIGN, FLEET:
+        assert desk.start(words, "pooled").process.wait() != 0
+
+
 def test_a_worker_that_fails_the_rehearsal_leaves_the_job_to_the_others(make_pool):
     pool = make_pool()
     pool.servers[0].start()

@@ -34,6 +34,39 @@ def test_each_run_has_its_own_working_directory(here, heater, tmp_path, path):
     assert not list((tmp_path / "out").glob("running-*"))
 
 
+FLEET = "fleet vehicle.toml --duration 0.1 --vehicles 3 --out out".split()
+
+
+@pytest.mark.parametrize("path, kept", [("boots", "boots"), ("old", "old"), ("../boots", "parent/boots")])
+def test_each_vehicle_has_its_own_working_directory_through_resumes(here, heater, tmp_path, path, kept):
+    heater(COUNT_BOOTS, f"PATH = {path!r}")
+    (desk := tmp_path / "desk").mkdir()
+    for name in "old", "untouched":
+        (desk / name).write_text("o")
+    for more, boots in ([], "x"), (["--resume"], "xx"), ([], "x"):
+        here("fleet", "../vehicle.toml", *FLEET[2:], *more, cwd=desk)
+        for folder in (desk / f"out/vehicle-00{number}/working-files" for number in (1, 2, 3)):
+            written = {str(file.relative_to(folder)) for file in folder.rglob("*") if file.is_file()}
+            assert written == {kept} and (folder / kept).read_text() == "o" * (path == "old") + boots
+    assert (desk / "old").read_text() == "o" and not list(tmp_path.glob("boots")) + list(desk.glob("boots"))
+    assert not list(desk.glob("out/.*.working"))
+
+
+def test_a_resume_finds_what_the_programs_of_a_killed_vehicle_had_written(here, heater, tmp_path):
+    once = tmp_path / "once"
+    kill = f"""        self.node.set_timer(800 * kestrel.MS)
+    def on_timer(self):
+        if not os.path.exists("{once}"):
+            open("{once}", "w")
+            os.kill(json.load(open(os.environ["KESTREL_DIR"] + "/pids.json"))["bus"], 9)
+    """
+    heater(COUNT_BOOTS + kill, "import json\nPATH = 'boots'")
+    fleet = "fleet vehicle.toml --duration 1 --vehicles 1 --out out".split()
+    here(*fleet, status=2)
+    here(*fleet, "--resume")
+    assert (tmp_path / "out/vehicle-001/working-files/boots").read_text() == "xx"
+
+
 def test_a_run_reads_whatever_the_real_directory_leads_to(here, heater, tmp_path):
     files = {"desk/small": 9, "desk/large": 2 << 20, "desk/a/b/deep": 3, "above": 5}
     files |= {f"desk/crowded/{number}": 1 for number in range(300)}
