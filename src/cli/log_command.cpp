@@ -19,6 +19,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kPrintBytes = 1U << 16;
+constexpr disk::Range kWhole{0, ~record::Position{0}};
 
 // Disks cannot show what is missing from all of them, but the record knows what was accepted. False if it
 // is damaged.
@@ -46,10 +47,13 @@ class LogCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {{"DIR", &directory_, "The folder of a run", kRequired},
-            {"--vehicle", &vehicle_file_, "The vehicle file, for disks whose run's record is lost"}};
+            {"--vehicle", &vehicle_file_, "The vehicle file, for disks whose run's record is lost"},
+            {"--from-pos", &from_, "Read only from this position on"},
+            {"--to-pos", &to_, "Read only up to this position, inclusive"}};
   }
 
   int run() override {
+    if (from_ && to_ && *to_ < *from_) throw vehicle::InputError("--to-pos must not be before --from-pos");
     if (!vehicle_file_.empty())
       return recover(vehicle::load_vehicle(vehicle_file_), one_lineage(), verify::BlockDigests());
     if (flatsat::is_folder(directory_))
@@ -66,11 +70,16 @@ class LogCommand final : public Command {
     const bool knows_accepts = catch_up(checker, reader);
     const int status = recover(vehicle, reader.info().lineage, checker.accepted());
     if (status == kExitOk && !knows_accepts) return kExitBadInput;
-    if (status != kExitOk || !vehicle.hardware.disk_retention) return status;
+    if (status != kExitOk || !vehicle.hardware.disk_retention || part()) return status;
     return tell_earlier_breach(checker.so_far()) ? kExitBroken : kExitOk;
   }
 
  private:
+  [[nodiscard]] std::optional<disk::Range> part() const {
+    if (!from_ && !to_) return std::nullopt;
+    return disk::Range{from_.value_or(0), std::min(to_.value_or(kWhole.end), kWhole.end - 1) + 1};
+  }
+
   [[nodiscard]] record::Reader open_record() const {
     try {
       return record::Reader(directory_);
@@ -99,11 +108,19 @@ class LogCommand final : public Command {
     const auto disks = flatsat::is_folder(directory_)
                            ? flatsat::own_disks(directory_)
                            : store::own_disks(directory_, lineage, vehicle_file_.empty());
-    disk::AgreedLog log(disks);
+    disk::AgreedLog log(disks, part());
     const bool agreed = print(log, vehicle, accepted);
-    auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    const disk::Range read = part().value_or(kWhole);
+    const auto missing_from = [&](record::Position from) {
+      return accepted.missing(std::max(from, read.first), read.end);
+    };
+    auto lost = missing_from(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    if (from_ && *from_ < log.retained_from()) {
+      fmt::print(stderr, "kestrel: disk_retention_s has dropped positions before {}\n", log.retained_from());
+    }
     if (lost.count != 0 && vehicle.hardware.disk_retention) {
-      const auto unprinted = std::exchange(lost, accepted.missing(disk::AgreedLog(disks).retained_from()));
+      const auto unprinted =
+          std::exchange(lost, missing_from(disk::AgreedLog(disks, part()).retained_from()));
       if (unprinted.count > lost.count) {
         fmt::print(stderr,
                    "kestrel: disk_retention_s dropped {} of the accepted messages while the log was being "
@@ -120,7 +137,8 @@ class LogCommand final : public Command {
       fmt::print(stderr, "kestrel: the disks hold something other than what was accepted {} position {}\n",
                  changed.exact ? "at" : "in the block from", changed.first);
     }
-    if (!log_has_entries_ && (lost.count == 0 || disks.size() == store::disks_in_use(directory_).size()))
+    if (!log_has_entries_ && !(part() && log.holds_any()) &&
+        (lost.count == 0 || disks.size() == store::disks_in_use(directory_).size()))
       throw vehicle::InputError(fmt::format("{}: no disk has a log that can be read", directory_.string()));
     return agreed && lost.count == 0 && changed.count == 0 ? kExitOk : kExitBroken;
   }
@@ -128,7 +146,8 @@ class LogCommand final : public Command {
   void name_blank_disks(const vehicle::Vehicle& vehicle) const {
     for_each_node(vehicle.computers(), [&](NodeId node) {
       const std::filesystem::path folder = disk::disk_folder(directory_, node);
-      const disk::DiskLog log(disk::file_medium(folder), {.read_only = true});
+      const disk::DiskLog log(disk::file_medium(folder),
+                              {.read_only = true, .trusts_catalogues = part().has_value()});
       if (log.held_from(0) && !log.may_hold_more()) return;
       fmt::print(stderr, "kestrel: {}: the disk of {} {}\n", folder.string(), vehicle.nodes[node].name,
                  log.may_hold_more()    ? "cannot be read in full"
@@ -173,6 +192,8 @@ class LogCommand final : public Command {
 
   std::filesystem::path directory_;
   std::filesystem::path vehicle_file_;
+  std::optional<std::uint64_t> from_;
+  std::optional<std::uint64_t> to_;
   bool log_has_entries_ = false;
 };
 

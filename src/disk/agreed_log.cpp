@@ -14,9 +14,11 @@ bool same(const Entry& one, const Entry& other) {
 
 }  // namespace
 
-AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks) {
+AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks, std::optional<Range> part)
+    : end_(part ? part->end : ~Position{0}) {
+  const LogOptions options{.read_only = true, .trusts_catalogues = part.has_value()};
   for (const auto& medium : disks)
-    readers_.push_back({std::make_unique<DiskLog>(medium, LogOptions{.read_only = true}), 0, {}, 0});
+    readers_.push_back({std::make_unique<DiskLog>(medium, options), part ? part->first : 0, {}, 0});
 }
 
 // False once the disk has no more.
@@ -43,7 +45,7 @@ std::optional<LoggedEntry> AgreedLog::next() {
       found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt};
     }
   }
-  if (!found) return found;
+  if (!found || found->position >= end_) return std::nullopt;
   for (Reader& reader : readers_) {
     if (reader.taken == reader.ahead.size() || reader.position != found->position) continue;
     const Entry& entry = reader.ahead[reader.taken++];
@@ -55,6 +57,11 @@ std::optional<LoggedEntry> AgreedLog::next() {
     }
   }
   return found;
+}
+
+bool AgreedLog::holds_any() const {
+  return std::ranges::any_of(readers_,
+                             [](const Reader& reader) { return reader.log->held_from(0).has_value(); });
 }
 
 bool AgreedLog::may_hold_more() const {

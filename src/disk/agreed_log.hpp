@@ -14,13 +14,16 @@ struct LoggedEntry {
 
 class AgreedLog {
  public:
-  // Changes nothing on the disks. Throws VersionError.
-  explicit AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks);
+  // Changes nothing on the disks. For a part, it takes the catalogues' word for where that lies, and reads no
+  // other segment. Throws VersionError.
+  explicit AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks, std::optional<Range> part = {});
 
   // The next position that any disk holds. A long message's bytes last until the next call.
   std::optional<LoggedEntry> next();
   // The highest retention limit of any disk: positions below it may be missing by the user's choice.
   [[nodiscard]] Position retained_from() const;
+  // Anywhere, and not only in the part.
+  [[nodiscard]] bool holds_any() const;
   // Some of a disk could not be read.
   [[nodiscard]] bool may_hold_more() const;
 
@@ -35,6 +38,7 @@ class AgreedLog {
   };
 
   std::vector<Reader> readers_;
+  Position end_;
 };
 
 }  // namespace kestrel::disk

@@ -296,6 +296,7 @@ void Playback::pass_on_checkpoint() {
   checkpoint.vehicle = &running_;
   for (Fault& fault : checkpoint.faults) fault.renumber_class(classes_);
   observer_.on_checkpoint(checkpoint);
+  has_checkpoint_ = true;
 }
 
 }  // namespace kestrel::record

@@ -95,6 +95,9 @@ class Playback {
   Playback(const Reader& reader, Observer& observer, const Selection& selection);
   // False once there is nothing more to pass on.
   bool step();
+  [[nodiscard]] Volume volume() const { return volume_; }
+  // It has begun in a later volume than the first, and has yet to pass on how things stood there.
+  [[nodiscard]] bool awaits_checkpoint() const { return volume_ != 0 && !has_checkpoint_; }
 
  private:
   void enter(Volume volume, bool follows);
@@ -113,6 +116,7 @@ class Playback {
   Volume volume_ = 0;
   std::optional<ChunkReader> chunks_;
   bool follows_ = false;  // the volume before this one has been read
+  bool has_checkpoint_ = false;
   Nanos reached_ = kLongAgo;
   std::vector<Attempt> attempts_;
   std::string info_;          // of the part in hand

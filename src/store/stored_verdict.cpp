@@ -1,7 +1,7 @@
 #include "store/stored_verdict.hpp"
 
 #include "store/disk_marks.hpp"
-#include "verify/checker.hpp"
+#include "store/parallel_check.hpp"
 
 namespace kestrel::store {
 
@@ -10,11 +10,12 @@ verify::Verdict stored_verdict(const std::filesystem::path& run, record::Reader&
   const record::Position log_from = log_start(run, reader.info().vehicle);
   const bool may_drop = reader.info().vehicle.hardware.disk_retention && !reader.extent().finished;
   if (may_drop) reader = record::Reader(run);  // so that it reaches at least as far as the disks did
-  verify::Checker checker(reader.info(), log_from);
-  tell ? tell(checker) : reader.replay(checker);
+  const auto checker =
+      tell ? std::make_unique<verify::Checker>(reader.info(), log_from) : check_record(reader, log_from);
+  if (tell) tell(*checker);
   verify::RecoveredLog log = gathered_log(run, reader.info());
   if (may_drop) log.retained_earlier = log_from;
-  verify::Verdict verdict = checker.finish(log);
+  verify::Verdict verdict = checker->finish(log);
   if (!tell) verdict.dropped = reader.gaps();
   return verdict;
 }

@@ -173,10 +173,11 @@ void BlockDigests::compare(Position position, const record::HistoryEntry& entry)
   ++sum.found;
 }
 
-BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
+BlockDigests::Discrepancy BlockDigests::missing(Position from, Position until) const {
   Discrepancy result;
   const auto note = [&](Position first, Position end) {
     first = std::max(first, from);
+    end = std::min(end, until);
     if (first >= end) return;
     if (result.count == 0) result.first = first;
     result.count += end - first;

@@ -47,7 +47,8 @@ class BlockDigests {
                                                    const record::EntrySum& sum) const;
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
   void compare(record::Position position, const record::HistoryEntry& entry);
-  [[nodiscard]] Discrepancy missing(record::Position from) const;
+  [[nodiscard]] Discrepancy missing(record::Position from,
+                                    record::Position until = ~record::Position{0}) const;
   [[nodiscard]] Discrepancy changed() const;
   // Entries of the log of which changed() can say nothing, since the log has only a part of their span.
   [[nodiscard]] std::uint64_t uncompared() const;
