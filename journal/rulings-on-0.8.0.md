@@ -77,7 +77,7 @@ None of those needs the sender's assent. They are open faults of the product, as
 | The adversary's opening leaves the gateways' reports out of its pile-up | No gentler. No workload releases those. |
 | The pool's tests of the watch on lookups are deleted | **Gentler, with the watch itself.** A missing file that changes no compared run now passes, and the manual says so. The new tests cover campaigns and fleets. |
 | Other tests of the pool play their trick after the rehearsal, and counting programs use absolute paths | As strict. |
-| The test of addresses leaves out a C++ callback's locals | Narrower than its first form, which was new in this release. The fault is listed, and not cured. |
+| The test of addresses leaves out a C++ callback's locals | Refused. The first form is restored, and [the fault is cured](a-programs-addresses.md). |
 
 ## A removal after brief crosswise cuts
 
@@ -87,9 +87,11 @@ A sensor on the other cable lost its membership, and so never did. The checker b
 **The checker is wrong.** In crosswise cuts any node may lose its membership as if cut off, and for 20 ms after a cut its deliveries have no deadline. A view is a delivery.
 A fix may excuse only a node that has delivered nothing on time since those cuts, and only for those 20 ms. To excuse every node would hide a slow removal.
 
+That is now built. A message of any class, delivered on time after the cuts have ended, ends a node's excuse. That is stricter than the grace after a cut, which only a new message of the most urgent class ends.
+
 ## Still open
 
-- The rows above that are marked open or refused. The checker's ruling on crosswise cuts is not built.
+- The rows above that are marked open or refused.
 - Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
 - A history does not show `on_command` or `on_gap`. The checker works them out from the reports, and only tests with programs see the calls.
 - A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.

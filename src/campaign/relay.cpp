@@ -31,7 +31,8 @@ void show_files(const fs::path& from, const fs::path& in) {
 void remove_links(const fs::path& real, const fs::path& copy) {
   for_each_entry(real, [&](const fs::path& link) {
     std::error_code gone;
-    if (shard::WorkingCopy::is_link_into_one(link) && (read_symlink(link, gone).parent_path() == copy || !exists(link, gone)))
+    if (shard::WorkingCopy::is_link_into_one(link) &&
+        (read_symlink(link, gone).parent_path() == copy || !exists(link, gone)))
       remove(link, gone);
   });
 }

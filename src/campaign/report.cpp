@@ -14,6 +14,7 @@
 #include "record/run_json.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/text_file.hpp"
+#include "verify/known_issues.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -78,6 +79,24 @@ Json count_by_source(const Suite& suite, const Tally& tally) {
            count([](const Failure& one) { return one.promise != kProgram && one.promise != kSimulator; })}};
 }
 
+// The runs whose first breach of that check has a label, by label.
+Json known_issues_in(const Suite& suite, const Tally& tally, const std::string& group) {
+  std::map<std::string, std::vector<std::uint64_t>> runs;
+  for (const Failure& failure : tally.failures) {
+    if (failure.group() == group) runs[failure.known_issue].push_back(suite.number_of(failure.run));
+  }
+  Json known = Json::object();
+  for (const auto& [id, numbers] : runs) {
+    if (const verify::KnownIssue* issue = verify::known_issue(id)) {
+      known[id] = {{"count", numbers.size()},
+                   {"runs", as_ranges(numbers)},
+                   {"limit", issue->is_limit},
+                   {"title", issue->title()}};
+    }
+  }
+  return known;
+}
+
 Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& folder,
                        const ReportOptions& options) {
   const os::HeldFolder held(folder);  // shrinking may take long
@@ -93,6 +112,7 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
       group = count_runs(suite, tally, [&](const Failure& other) {
         return other.promise == failure.promise && other.check == failure.check;
       });
+      group["known_issues"] = known_issues_in(suite, tally, failure.group());
       group["what"] = failure.what;
       group["examples"] = Json::array();
     }
@@ -139,6 +159,10 @@ std::string describe_check(const Suite& suite, const std::string& name, const Js
   for (const char* vehicles : kColumnKeys) {
     const std::string runs = abridged(group[vehicles]["runs"]);
     if (!runs.empty()) text += fmt::format("  {}, {}s {}\n", vehicles, suite.unit(), runs);
+  }
+  for (const Json& known : group["known_issues"]) {
+    text += fmt::format("  {}s {}: the {}\n", suite.unit(), abridged(known["runs"]),
+                        known["title"].get<std::string>());
   }
   if (group["examples"].empty()) text += fmt::format("  {}\n", group["what"].get<std::string>());
   for (const Json& example : group["examples"]) {
@@ -211,6 +235,8 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
   if (was_never_aimed(summary)) fmt::print("NOT TRIED: no run reached anything that --around names.\n");
   if (tally.runs < suite.size() && summary["missing_shards"].empty())
     fmt::print("The time was up. Finished: {}s {}.\n", suite.unit(), abridged(summary["finished_seeds"]));
+  if (count(sources["protocol_or_vehicle"]) != 0)
+    fmt::print("`kestrel issue NAME` describes a known issue, or those that fail a check of that name.\n");
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
 }
 

@@ -15,7 +15,7 @@ std::optional<std::string> shortfall(const Gate& gate, const nlohmann::json& sum
   constexpr std::array<std::pair<const char*, const char*>, 3> kShares{
       {{"share_judged", "of the messages were held to their deadline"},
        {"share_judged_since_resume", "of the messages since the resume were held to their deadline"},
-       {"share_flown", "of the time was flown before the group was gone for good"}}};
+       {"share_flown", "of the time was flown with a quorum"}}};
   const double least = gate.least_judged.value_or(0);
   for (const auto& [key, meaning] : kShares) {
     if (const double share = summary.value(key, 1.0); share < least) {

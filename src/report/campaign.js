@@ -5,6 +5,7 @@ function showFailures({ failures, runs }) {
     element("p", { className: "quiet" }, `Seeds, ${COLUMNS[column]}: ${group[column].runs}`));
   const groups = Object.entries(failures).map(([check, group]) => element("div", { className: "broken" },
     element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("p", {}, group.what), ...seeds(group),
+    ...Object.values(group.known_issues ?? {}).map(known => element("p", {}, `Seeds ${known.runs}: the ${known.title}.`)),
     ...group.examples.map(example => element("p", { className: "quiet" }, "Saved in ", element("code", {}, example.folder)))));
   byId("failures").parentElement.hidden = !groups.length;
   byId("failures").replaceChildren(...groups);

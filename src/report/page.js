@@ -38,7 +38,8 @@ function showBreaches({ promises, program_failures: failures }) {
   byId("breaches").replaceChildren(
     ...Object.entries(promises).filter(([, promise]) => promise.breaches).map(([name, { verdict, first: [first] }]) =>
       element("div", { className: `card ${verdict}` }, element("b", {}, `${capital(name)}, first at ${instant(first.t)}: `),
-        first.what, element("p", {}, element("code", {}, first.event)))),
+        first.what, element("p", {}, element("code", {}, first.event)),
+        ...(first.known_issue ? [element("p", {}, `That is the ${first.known_issue.title}.`)] : []))),
     ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), failure.text)));
 }
 

@@ -11,6 +11,7 @@ Nanos Crosswise::follow(Nanos now, bool crosswise, const Cuts& cuts, FreeRestart
       restarts.withdraw(now, FreeRestarts::Cause::crosswise);  // only between two lines of one instant
     } else if (now < *since_ + settling_) {
       grace_until_ = now + settling_;  // every node was as if cut off, and has the grace that follows a cut
+      silent_ = ~NodeSet{0};
     }
     since_.reset();
     kept_.reset();

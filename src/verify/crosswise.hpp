@@ -27,10 +27,13 @@ class Crosswise {
   [[nodiscard]] BusSet usable() const { return kept_ ? bus_bit(*kept_) : kBothBuses; }
   [[nodiscard]] bool unsettled() const { return since_ && !kept_; }
   [[nodiscard]] bool excuses_removal(Nanos now) const { return now < removable_until(); }
+  // After brief cuts: those that may have been cut off, and have delivered nothing on time since.
+  [[nodiscard]] NodeSet catching_up(Nanos now) const { return now < grace_until_ ? silent_ : 0; }
+  void on_punctual_delivery(NodeSet nodes) { silent_ &= ~nodes; }
   // The last instant at which the buses were crosswise, or kNever while they are.
   [[nodiscard]] Nanos ended() const { return since_ ? kNever : ended_; }
 
-  KESTREL_SAVED_EXCEPT((settling_), since_, ended_, grace_until_, cuts_, kept_, last_kept_, changes_,
+  KESTREL_SAVED_EXCEPT((settling_), since_, ended_, grace_until_, silent_, cuts_, kept_, last_kept_, changes_,
                        must_choose_);
 
  private:
@@ -40,6 +43,7 @@ class Crosswise {
   std::optional<Nanos> since_;
   Nanos ended_ = kLongAgo;
   Nanos grace_until_ = kLongAgo;
+  NodeSet silent_ = 0;
   Cuts cuts_;
   std::optional<BusId> kept_;
   BusId last_kept_ = 0;

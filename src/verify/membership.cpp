@@ -80,8 +80,10 @@ bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos al
 
 // The loss of a quorum has paused the clock, so it earns no grace on top.
 NodeSet Membership::owing_views() const {
-  if (context_->situation.crosswise().unsettled()) return 0;
-  return context_->situation.timeline().now().members() & ~context_->situation.recovering_alone();
+  const Situation& situation = context_->situation;
+  if (situation.crosswise().unsettled()) return 0;
+  return situation.timeline().now().members() & ~situation.recovering_alone() &
+         ~situation.crosswise().catching_up(situation.now());
 }
 
 void Membership::judge_removal(NodeId node) {

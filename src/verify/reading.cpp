@@ -64,6 +64,7 @@ bool Reading::advance(Nanos to) {
       submits_.sweep();
       gateways_.sweep();
       states_.sweep();
+      if (keeps_log_) labels_.sweep();
       // A stretch with no lines at all needs no sweeps.
       next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
     } else if (stop < std::min(situation.next_change(), membership_.next_due())) {
@@ -86,6 +87,7 @@ std::unique_ptr<Reading> Reading::copy() const {
   other->syncs_ = syncs_;
   other->gateways_ = gateways_;
   other->states_ = states_;
+  other->labels_ = labels_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
   return other;
@@ -156,6 +158,7 @@ void Reading::on_delivery(const record::Delivery& delivery) {
   states_.on_delivery(delivery);
   if (keeps_log_) {
     refill_.on_delivery(delivery);
+    labels_.on_delivery(delivery);
     syncs_.on_delivery(delivery, context_);
   }
   leavers_.on_delivery(delivery);
@@ -172,8 +175,10 @@ void Reading::on_fault(const record::Fault& fault) {
   if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
   if (fault.kind == FaultKind::power_cycle) end_part(fault.at);
-  if (const Tally& tally = context_.verdict.tally; fault.kind == FaultKind::resume && fault.node == kNoNode)
+  if (const Tally& tally = context_.verdict.tally; fault.kind == FaultKind::resume && fault.node == kNoNode) {
     context_.verdict.resumed = {fault.at, tally.submitted, tally.judged, tally.views};
+    context_.situation.begin_part(fault.at);
+  }
   leavers_.on_fault(fault);
   gateways_.on_fault(fault);
   states_.on_fault(fault);
@@ -255,6 +260,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   situation.end();
   submits_.finish(verdict.finished);
   deliveries_->finish(log);
+  if (keeps_log_) labels_.sweep();
 
   const Tally& tally = verdict.tally;
   verdict[Promise::agreement].tested = tally.delivered != 0 || tally.views > 1;
@@ -266,6 +272,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   verdict.load = context_.load.until(verdict.end.submits_end);
   verdict.refills.scarce = context_.scarcity.time_before(situation.now());
   verdict.quorum_lost_at = situation.quorum_lost_at();
+  verdict.without_quorum = situation.outages().before(verdict.end.submits_end);
   verdict.beyond_bound = situation.beyond_bound();
   if (situation.now() > Nanos{0}) {
     verdict.share_within_bound = 1 - Seconds(situation.time_beyond_bound()) / situation.now();

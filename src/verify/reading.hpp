@@ -7,6 +7,7 @@
 #include "verify/block_digests.hpp"
 #include "verify/deliveries.hpp"
 #include "verify/gateways.hpp"
+#include "verify/labels.hpp"
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
@@ -57,7 +58,7 @@ class Reading {
   [[nodiscard]] const BlockDigests& delivered() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
-                       gateways_, states_, refill_, syncs_, next_sweep_);
+                       gateways_, states_, labels_, refill_, syncs_, next_sweep_);
 
  private:
   void end_part(Nanos at);
@@ -74,6 +75,7 @@ class Reading {
   SureSyncs syncs_{context_.vehicle.computers()};
   Gateways gateways_{context_, keeps_log_};
   States states_{context_};
+  Labels labels_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;
 };

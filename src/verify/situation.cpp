@@ -243,6 +243,7 @@ void Situation::refresh() {
   take_frames();
   health_ = faults_.health_at(now_);
   const Nanos behind_changes = behind_.follow(now_, health_);
+  if (quorum_lost_at_ && has_quorum()) outages_.add(*quorum_lost_at_, now_);
   quorum_lost_at_ = has_quorum() ? std::nullopt : std::optional(quorum_lost_at_.value_or(now_));
   const NodeSet in_group = joined_ & view_;
   const NodeSet back = in_group & ~timeline_.now().in_group;

@@ -8,6 +8,7 @@
 #include "verify/faults_in_force.hpp"
 #include "verify/grace.hpp"
 #include "verify/link.hpp"
+#include "verify/outages.hpp"
 #include "verify/spare_capacity.hpp"
 #include "verify/timeline.hpp"
 #include "verify/verdict.hpp"
@@ -82,7 +83,15 @@ class Situation {
     return contains(timeline_.at(now_ - Nanos{1}).alive & ~timeline_.now().alive, node);
   }
   // Those to which a delivery could make a difference.
-  [[nodiscard]] NodeSet awaiting_deliveries() const { return grace_.catching_up() | behind_.nodes(); }
+  [[nodiscard]] NodeSet awaiting_deliveries() const {
+    return grace_.catching_up() | behind_.nodes() | crosswise().catching_up(now_);
+  }
+  // These have delivered a message on time, of any class.
+  void on_punctual_delivery(NodeSet nodes) {
+    if ((nodes & crosswise().catching_up(now_)) == 0) return;
+    crosswise().on_punctual_delivery(nodes);
+    next_change_ = now_;  // a view may now be overdue at one of them
+  }
   [[nodiscard]] const Crosswise& crosswise() const { return faults_.crosswise(); }
   Crosswise& crosswise() { return faults_.crosswise(); }
   FreeRestarts& free_restarts() { return faults_.free_restarts(); }
@@ -97,8 +106,12 @@ class Situation {
   [[nodiscard]] bool timely(Nanos from, Nanos to) const {
     return timeline_.last_beyond(to) + vehicle_->hardware.deadline_recovery() < from;
   }
+  [[nodiscard]] bool has_had_a_fault() const { return faulted_; }
   // Since when there has been no quorum, if there is none.
   [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }
+  // The earlier times without a quorum, since the run's last part began.
+  [[nodiscard]] const Outages& outages() const { return outages_; }
+  void begin_part(Nanos at) { outages_ = Outages(at); }
   [[nodiscard]] PausingClock removal_clock() const { return read(removal_clock_); }
   [[nodiscard]] PausingClock rejoin_clock() const { return read(rejoin_clock_); }
   // For how long there has been a member that no view may remove.
@@ -109,9 +122,9 @@ class Situation {
   KESTREL_SAVED_EXCEPT((vehicle_, computers_, majority_), faults_, buses_, frames_, frames_taken_,
                        last_frame_, behind_, spare_, health_, timeline_, view_, joined_, restarted_, blank_,
                        put_out_, wronged_, overdue_, grace_, own_grace_, removal_grace_, joined_at_, now_,
-                       refreshed_, next_change_, quorum_lost_at_, removal_clock_, rejoin_clock_, progress_,
-                       needed_from_, faulted_, time_passed_over_, time_guarded_, time_beyond_, excess_,
-                       beyond_, merge_gap_);
+                       refreshed_, next_change_, quorum_lost_at_, outages_, removal_clock_, rejoin_clock_,
+                       progress_, needed_from_, faulted_, time_passed_over_, time_guarded_, time_beyond_,
+                       excess_, beyond_, merge_gap_);
 
  private:
   // Attempts come ahead of the history, and wait for their time.
@@ -170,6 +183,7 @@ class Situation {
   Nanos refreshed_ = kLongAgo;
   Nanos next_change_ = kLongAgo;
   std::optional<Nanos> quorum_lost_at_;
+  Outages outages_;
   PausingClock removal_clock_;  // as of the last refresh
   PausingClock rejoin_clock_;
   Nanos progress_ = kLongAgo;

@@ -10,6 +10,7 @@
 #include "record/run_json.hpp"
 #include "vehicle/text_file.hpp"
 #include "verify/check_context.hpp"
+#include "verify/known_issues.hpp"
 
 namespace kestrel::verify {
 namespace {
@@ -64,6 +65,9 @@ Json promises_json(const Verdict& verdict) {
     for (const Violation& one : finding.first) {
       first.push_back(
           {{"t", micros(one.at)}, {"check", one.check}, {"what", one.what}, {"event", one.event}});
+      if (const KnownIssue* issue = known_issue(one.known_issue.value_or("")))
+        first.back()["known_issue"] = {
+            {"id", issue->id}, {"limit", issue->is_limit}, {"title", issue->title()}};
     }
     Json& promise = promises[std::string(kPromiseNames[index])] = {
         {"verdict", ruling(finding)}, {"breaches", finding.breaches}, {"first", first}};
@@ -266,7 +270,9 @@ std::string promise_text(const Verdict& verdict, std::size_t promise) {
   text += fmt::format("{} {} time{}\n      first at {} [{}]: {}\n",
                       finding.claimed ? "" : ", and seen to fail", finding.breaches,
                       finding.breaches == 1 ? "" : "s", millis(first.at), first.check, first.what);
-  return first.event.empty() ? text : fmt::format("{}      {}\n", text, first.event);
+  if (!first.event.empty()) text += fmt::format("      {}\n", first.event);
+  const KnownIssue* issue = known_issue(first.known_issue.value_or(""));
+  return issue == nullptr ? text : fmt::format("{}      That is the {}.\n", text, issue->title());
 }
 
 // Of the nodes among `nodes` that have one.

@@ -32,11 +32,12 @@ inline constexpr auto kPromiseNames = std::to_array<std::string_view>(
 
 struct Violation {
   Nanos at{};
-  std::string check;  // a short fixed name, such as "same-position"
-  std::string what;   // one sentence
-  std::string event;  // the offending history line, if there is one
+  std::string check;                         // a short fixed name, such as "same-position"
+  std::string what;                          // one sentence
+  std::string event;                         // the offending history line, if there is one
+  std::optional<std::string> known_issue{};  // its id, or "" for none, once Labels has looked
 
-  KESTREL_SAVED(at, check, what, event);
+  KESTREL_SAVED(at, check, what, event, known_issue);
 };
 
 struct Finding {
@@ -84,6 +85,8 @@ struct Stretch {
 
   KESTREL_SAVED(from, to, cause);
 };
+
+inline constexpr std::string_view kTooManyDisksLost = "more than f disks were lost or old at once";
 
 // One of the stated limits of the promises that hold "always".
 struct PassedLimit {
@@ -155,6 +158,7 @@ struct Verdict {
   double share_within_bound = 1;
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
+  Nanos without_quorum{};               // before that, in the last part and while nodes submitted
   std::optional<PassedLimit> passed_limit;
   std::optional<LastResume> resumed;
   std::vector<record::Fault> unrecorded;
@@ -184,14 +188,14 @@ struct Verdict {
     const LastResume since = resumed.value_or(LastResume{});
     return tally.submitted == since.submitted && tally.views == since.views;
   }
-  // Of that part's time: what came before the quorum was lost for good. No message shows that loss, since a
-  // node that is off, or has no time, submits none.
+  // Of that part's time: what had a quorum. No message shows the rest, since a node that is off, or has no
+  // time, submits none.
   [[nodiscard]] double share_flown() const {
     const LastResume since = resumed.value_or(LastResume{});
     if (tally.submitted == since.submitted) return 0;
-    if (quorum_lost_at.value_or(kNever) >= end.submits_end) return 1;
-    return *quorum_lost_at <= since.at ? 0
-                                       : Seconds(*quorum_lost_at - since.at) / (end.submits_end - since.at);
+    const Nanos flown =
+        std::min(quorum_lost_at.value_or(kNever), end.submits_end) - since.at - without_quorum;
+    return flown <= Nanos{0} ? 0 : Seconds(flown) / (end.submits_end - since.at);
   }
   // Breaches of the promises that the protocol makes.
   [[nodiscard]] std::uint64_t violations() const {
@@ -203,8 +207,8 @@ struct Verdict {
 
   KESTREL_SAVED_EXCEPT((watched, dropped), findings, breach_times, tally, latency, streams, crossings, states,
                        chains, max_removal, max_removal_paused, max_owed_removal, max_removal_within_bound,
-                       max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, passed_limit,
-                       resumed, unrecorded, dropped_unread, refills, had_disks, uncompared,
+                       max_clock_error, share_within_bound, beyond_bound, quorum_lost_at, without_quorum,
+                       passed_limit, resumed, unrecorded, dropped_unread, refills, had_disks, uncompared,
                        fetched_uncompared, plans_refused, load, finished, end, program_failures);
 };
 

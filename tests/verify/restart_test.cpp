@@ -255,6 +255,67 @@ TEST(Crosswise, ANodeOfTheKeptSegmentMayLoseItsMembershipOnlyAtFirst) {
   }
 }
 
+// A computer crashes 11 ms before the cuts. All but the imu install the view without it in time.
+Story removal_during_cuts(Nanos length) {
+  Story story = begun();
+  story.crash(kFcC);
+  story.wait(11ms);
+  story.fault(FaultKind::link_down, kImu, kBusA, length);
+  story.fault(FaultKind::link_down, kSun, kBusB, length);
+  story.wait(2ms);
+  story.deliver(story.members & ~only(kImu), story.next, HistoryEntry::view(story.members));
+  story.log[story.next++] = HistoryEntry::view(story.members);
+  story.wait(length - 2ms);
+  return story;
+}
+
+bool blames_a_removal(Story story) {
+  story.wait(100ms);
+  return story.breaches().contains("membership/removal-time");
+}
+
+TEST(Crosswise, ANodeThatIsSilentAfterBriefCutsOwesNoViewForTwentyMilliseconds) {
+  for (const Nanos after : {Nanos(1ms), 20ms - 1ns, Nanos(20ms + 1us)}) {
+    Story story = removal_during_cuts(10ms);
+    story.wait(after);
+    story.excluded(kImu);
+    EXPECT_EQ(blames_a_removal(story), after > 20ms);
+  }
+}
+
+TEST(Crosswise, ANodeThatDeliversAnythingOnTimeAfterBriefCutsOwesItsView) {
+  for (const StreamId stream : {kRate, kAngle}) {
+    Story story = begun();
+    story.crash(kFcC);
+    story.wait(11ms);
+    story.fault(FaultKind::link_down, kImu, kBusA, 10ms);
+    story.fault(FaultKind::link_down, kSun, kBusB, 10ms);
+    story.wait(11ms);
+    Story silent = story;
+    silent.wait(5ms);
+    silent.view(silent.members);
+    EXPECT_FALSE(blames_a_removal(silent));
+    story.send(stream);
+    story.wait(1ms);
+    story.view(story.members);
+    EXPECT_TRUE(blames_a_removal(story));
+  }
+}
+
+TEST(Crosswise, LongerCutsAndCutsOfOneBusLeaveNoTimeForARemoval) {
+  for (const bool is_crosswise : {true, false}) {
+    Story story = begun();
+    story.crash(kFcC);
+    story.wait(11ms);
+    const Nanos length = is_crosswise ? 20ms : 10ms;
+    story.fault(FaultKind::link_down, kImu, kBusA, length);
+    story.fault(FaultKind::link_down, kSun, is_crosswise ? kBusB : kBusA, length);
+    story.wait(length + 2ms);
+    story.view(story.members);
+    EXPECT_TRUE(blames_a_removal(story)) << is_crosswise;
+  }
+}
+
 TEST(Crosswise, ExcusesOneRestartThatBeginsWithinFiftyMilliseconds) {
   const NodeSet kept = kAll & ~only(kSun);
   for (const Nanos after : {49ms, 51ms}) {

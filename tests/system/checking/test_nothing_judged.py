@@ -24,6 +24,21 @@ def test_a_vehicle_that_is_soon_off_for_good_is_not_judged_enough(kestrel, six, 
     assert "of the time was flown" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "outages, flown",
+    [([(40, 1950)], 0.025), ([(0, 500), (700, 500), (1400, 500)], 0.25), ([(200, 300), (1400, 900)], 0.55)],
+)
+def test_time_without_power_is_not_flown_though_the_group_returns(kestrel, six, tmp_path, outages, flown):
+    scenario = write_scenario(tmp_path, 2, *(fault("power_cycle", at, for_ms=ms) for at, ms in outages))
+    gated = "--in-process", "--out", tmp_path / "out", "--min-judged", 0.6
+    kestrel("run", six, "--duration", 0.3, *gated)
+    said = kestrel("run", six, scenario, "--resume", *gated, status=1).stderr
+    assert "of the time was flown" in said or flown > 0.1  # the others also judge too few messages
+    assert summary_of(tmp_path / "out")["share_flown"] == pytest.approx(flown, abs=0.02)
+    kestrel("run", six, "--duration", 0.3, "--resume", *gated[:-2])
+    assert summary_of(tmp_path / "out")["share_flown"] > 0.95
+
+
 @pytest.mark.parametrize("command", COMMANDS[:2], ids=lambda words: words[0])
 @pytest.mark.parametrize("faults", [[fault("power_cycle", 0)], [fault("bus_down", 0, bus="both")]])
 def test_an_earlier_part_does_not_make_up_for_the_last(kestrel, six, tmp_path, command, faults):
