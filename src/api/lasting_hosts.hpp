@@ -84,6 +84,7 @@ class LastingPlant final : public node::Plant, node::PlantHost {
     host_ = &host;
     vehicle_ = host.vehicle();
     seed_ = host.seed();
+    age_ = host.age();
     now_ = host.now();
     program_.call<&Plant::on_start>(static_cast<PlantHost&>(*this));
   }
@@ -95,6 +96,7 @@ class LastingPlant final : public node::Plant, node::PlantHost {
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }
   [[nodiscard]] std::uint64_t seed() const override { return seed_; }
   [[nodiscard]] Nanos now() const override { return now_; }
+  [[nodiscard]] Nanos age() const override { return age_; }
   [[nodiscard]] double read(std::string_view input) const override {
     if (host_ == nullptr) refuse_after_the_end();
     return host_->read(input);
@@ -111,6 +113,7 @@ class LastingPlant final : public node::Plant, node::PlantHost {
   node::PlantHost* host_ = nullptr;
   vehicle::Vehicle vehicle_;
   std::uint64_t seed_ = 0;
+  Nanos age_{};
   Nanos now_{};
 };
 

@@ -62,6 +62,7 @@ void add_base(vehicle::Scenario& drawn, const std::optional<vehicle::Scenario>& 
         {vehicle.plant.value().find(variation.name).value(), variation.value_for(seed), {}, {}});
   if (!base) return;
   drawn.payload = base->payload;
+  drawn.age = base->age;
   drawn.faults.insert(drawn.faults.begin(), base->faults.begin(), base->faults.end());
   drawn.forces.insert(drawn.forces.end(), base->forces.begin(), base->forces.end());
 }

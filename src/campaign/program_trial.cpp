@@ -29,6 +29,7 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   for (vehicle::Stream& stream : streams) stream.retired = false;
   for (vehicle::Node& node : earlier.vehicle.nodes) node.retired = false;
   earlier.scenario.seed = job.scenario.seed;
+  earlier.scenario.age = job.scenario.age;
   earlier.scenario.duration = kBitTimes * job.vehicle.bit_time();
   return earlier;
 }

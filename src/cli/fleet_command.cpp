@@ -163,7 +163,8 @@ class FleetCommand final : public Command {
                            "it has disks but no record; restore that, or move the folder away "
                            "to start this vehicle afresh");
       }
-      if (record::Reader(folder).info().vehicle == kind_of(item).job.vehicle) continue;
+      const record::RunInfo info = record::Reader(folder).info();
+      if (info.vehicle == kind_of(item).job.vehicle && info.age == kind_of(item).job.scenario.age) continue;
       Kind kind{kind_of(item).given, {}};
       kind.given.out = folder;
       kind.job = kind.given.job();

@@ -87,7 +87,7 @@ void Plant::on_start(node::PlantHost& host) {
   for (std::size_t input = 0; input < inputs_.size(); ++input) {
     if (variables_[input].use == Variable::Use::tunable) pass_on(input);
   }
-  model_->begin_initialization(Seconds(host.now()).count());
+  model_->begin_initialization(Seconds(host.now() - host.age()).count());
   for (std::size_t input = 0; input < inputs_.size(); ++input) {
     if (variables_[input].use == Variable::Use::input)
       variables_[input].set(inputs_[input] = host.read(declared_.values[input]));
@@ -105,7 +105,7 @@ void Plant::pass_on(std::size_t input) {
 
 void Plant::on_step(Nanos span) {
   for (std::size_t input = 0; input < inputs_.size(); ++input) pass_on(input);
-  model_->step(Seconds(host_->now() - span).count(), Seconds(span).count());
+  model_->step(Seconds(host_->now() - host_->age() - span).count(), Seconds(span).count());
   write_outputs();
 }
 

@@ -78,6 +78,7 @@ std::string encode(const Welcome& welcome) {
     value["setup"] = {{"vehicle", vehicle::to_toml(setup->vehicle)},
                       {"protocol", setup->protocol},
                       {"seed", setup->seed},
+                      {"age_ns", setup->age.count()},
                       {"payload", vehicle::kPayloadNames[static_cast<std::size_t>(setup->payload)]}};
   }
   return dump(value);
@@ -92,6 +93,7 @@ Welcome decode_welcome(Message message) {
     welcome.setup = node::Setup{vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),
                                 setup.at("protocol"), setup.at("seed"),
                                 value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames)};
+    welcome.setup->age = Nanos{setup.value("age_ns", std::int64_t{0})};
     return welcome;
   });
 }

@@ -28,6 +28,7 @@ void serve_steps(Channel& channel, const node::Setup& setup, Stamper& stamper, n
   using namespace plant_messages;
   const vehicle::Plant& declared = setup.vehicle.plant.value();
   node::LocalPlant model(setup.vehicle, setup.seed, plant, std::move(resting));
+  model.set_age(setup.age);
   if (is_in_tree()) return serve_in_tree(channel, declared, model);
   model.before_callback = [&](Nanos at) { stamper.move_to(at, 1); };
   std::vector<double> outputs(declared.values.size() - declared.inputs);
@@ -55,7 +56,8 @@ void serve_steps(Channel& channel, const node::Setup& setup, Stamper& stamper, n
     try {
       std::ranges::copy(model.advance(until, changes), outputs.begin());
     } catch (const std::exception& error) {
-      if (!stamper.ends_as_asked(error)) reply(model.now(), std::string_view(error.what()).substr(0, 4000));
+      if (!stamper.ends_as_asked(error))
+        reply(model.now() - model.age(), std::string_view(error.what()).substr(0, 4000));
       throw;
     }
     reply(kNever, {});

@@ -32,6 +32,10 @@ class ApplicationClock {
   // Until this is called, vehicle time is the host's time since `zero`.
   void follow(const protocol::Stack& stack) { stack_ = &stack; }
   void set_zero(Nanos zero);
+#ifndef KESTREL_FIRMWARE
+  // Vehicle time begins there, and not at 0.
+  void set_age(Nanos age) { floor_ = age_ = age; }
+#endif
   // Ask after each call into the stack, and if so call on_correction.
   [[nodiscard]] bool corrected() const { return stack_ != nullptr && stack_->clock_changes() != changes_; }
   void on_correction(Nanos now);
@@ -64,6 +68,11 @@ class ApplicationClock {
   const LocalTime& clock_;
   Nanos leeway_;
   const protocol::Stack* stack_ = nullptr;
+#ifdef KESTREL_FIRMWARE
+  static constexpr Nanos age_{};
+#else
+  Nanos age_{};
+#endif
   Nanos zero_ = kNever;
   Nanos timer_ = kNever;  // vehicle time
   Nanos patient_until_ = kNever;
@@ -82,7 +91,7 @@ inline void ApplicationClock::set_zero(Nanos zero) {
 
 inline protocol::VehicleTime ApplicationClock::read(Nanos now) const {
   if (stack_ != nullptr) return stack_->vehicle_time(clock_.local(now));
-  return zero_ == kNever ? protocol::VehicleTime{} : protocol::VehicleTime{now - zero_, Nanos{0}};
+  return zero_ == kNever ? protocol::VehicleTime{} : protocol::VehicleTime{now - zero_ + age_, Nanos{0}};
 }
 
 inline Nanos ApplicationClock::shown(Nanos now) const {
@@ -94,7 +103,7 @@ inline Nanos ApplicationClock::shown(Nanos now) const {
 inline void ApplicationClock::set_timer(Nanos now, Nanos at) {
   floor_ = shown(now);
   timer_ = at;
-  no_time_due_ = at == kNever ? kNever : std::max(now + at, patient_until_);
+  no_time_due_ = at == kNever ? kNever : std::max(now + at - age_, patient_until_);
   aim(now);
 }
 
@@ -124,8 +133,8 @@ inline void ApplicationClock::aim(Nanos now) {
   due_ = kNever;
   if (timer_ == kNever) return;
   const Nanos time = read(now).now;
-  if (time >= Nanos{0}) no_time_due_ = kNever;
-  if (time != kLongAgo) due_ = stack_ == nullptr ? zero_ + timer_ : reaches_timer(now, time);
+  if (time >= age_) no_time_due_ = kNever;
+  if (time != kLongAgo) due_ = stack_ == nullptr ? zero_ + timer_ - age_ : reaches_timer(now, time);
 }
 
 // The two clocks run at almost the same rate, so each guess is better than the last by that much.

@@ -16,6 +16,8 @@ class Clock {
                                                  (1 + static_cast<double>(drift_) * 0x1p-64))),
         origin_(vehicle::Random(seed, kOriginDraw + node, life).between(Nanos{0}, std::chrono::hours(1))) {}
 
+  // So that its own counters wrap at about the time at which those of vehicle time do.
+  void start_near(Nanos time) { origin_ = time + origin_ % std::chrono::milliseconds(100); }
   void put_forward(Nanos span) { origin_ += span; }
   [[nodiscard]] Nanos local(Nanos bus) const { return origin_ + bus + gained(bus); }
 

@@ -19,6 +19,8 @@ class PlantHost {
   [[nodiscard]] virtual std::uint64_t seed() const = 0;
   // In on_step, the end of that step.
   [[nodiscard]] virtual Nanos now() const = 0;
+  // What now() was as the run began: the scenario's `age_s`.
+  [[nodiscard]] virtual Nanos age() const { return {}; }
   // Each throws std::invalid_argument unless the plant has such an input, or output.
   [[nodiscard]] virtual double read(std::string_view input) const = 0;
   virtual void write(std::string_view output, double value) = 0;

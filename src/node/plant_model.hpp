@@ -50,7 +50,9 @@ class LocalPlant final : public PlantModel, public PlantHost {
              std::vector<double> resting = {});
 
   std::span<const double> advance(Nanos until, std::span<const InputChange> changes) override;
-  [[nodiscard]] Nanos now() const override { return now_; }
+  [[nodiscard]] Nanos now() const override { return age_ + now_; }
+  [[nodiscard]] Nanos age() const override { return age_; }
+  void set_age(Nanos age) { age_ = age; }
 
   // If set, it is told the vehicle time before each of the plant's callbacks.
   std::function<void(Nanos)> before_callback;
@@ -70,6 +72,7 @@ class LocalPlant final : public PlantModel, public PlantHost {
   std::uint64_t seed_;
   Plant& plant_;
   std::vector<double> values_;
+  Nanos age_{};
   Nanos now_ = kLongAgo;
 };
 

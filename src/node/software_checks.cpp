@@ -14,7 +14,8 @@ std::uint64_t digest_of_state(std::span<const std::byte> state) {
 
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
   if (claims_.size() >= kManyLines) pass_lines();
-  Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
+  Claim& made =
+      claims_.emplace_back(Claim{.at = now() - setup_.age, .life = life_, .node = node_, .kind = kind});
   made.lines_before = static_cast<std::uint32_t>(events_.size() + deliveries_.size());
   text.copy(made.text.data(), made.text.size());
   return made;

@@ -77,6 +77,7 @@ struct RunInfo {
   Lineage lineage{};                               // empty up to 0.4.0
   NodeSet remote_disks = 0;                        // the computers whose disks are on other machines
   std::vector<ProgramFailure> program_failures{};  // of this part so far, in case it never gets to its end
+  Nanos age{};                                     // see vehicle::Scenario
 };
 
 // What one start or resume of a run added to its record.

@@ -79,6 +79,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
     throw InputError("it holds a run of another vehicle or protocol");
+  if (info.age != job.scenario.age)
+    throw InputError("age_s counts from the first part, and cannot change; leave it out or give the same");
   // What an earlier release ran may go on as it is.
   if (job.vehicle.all_nodes() != info.vehicle.all_nodes() || job.vehicle.bound != info.vehicle.bound)
     deploy::require_room(job.vehicle, job.protocol);

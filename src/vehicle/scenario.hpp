@@ -114,6 +114,7 @@ struct Scenario {
   Payload payload = Payload::random;
   std::vector<Fault> faults;  // in file order
   std::vector<Force> forces{};
+  Nanos age{};  // vehicle time at the first view. The times of faults and of the record count from that view.
 
   bool operator==(const Scenario&) const = default;
 };

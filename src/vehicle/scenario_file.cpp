@@ -14,6 +14,8 @@
 namespace kestrel::vehicle {
 namespace {
 
+constexpr double kOldestSeconds = 30 * 366 * 86'400.0;
+
 using namespace std::chrono_literals;
 using Keys = std::vector<std::string_view>;
 
@@ -378,10 +380,12 @@ std::string word_value(std::string_view key, std::string_view value) {
 Scenario parse_scenario(std::string_view text, const Vehicle& vehicle, std::string_view source) {
   const toml::table document = parse_toml(text, source);
   const TomlTable root(document, "a scenario file");
-  root.allow_only({"duration_s", "seed", "payload", "fault", "force"});
+  root.allow_only({"duration_s", "seed", "age_s", "payload", "fault", "force"});
   Scenario scenario;
   scenario.duration = root.long_time("duration_s", 1s, 1us).value_or(scenario.duration);
   scenario.seed = root.integer<std::int64_t>("seed", 0, INT64_MAX).value_or(scenario.seed);
+  scenario.age =
+      std::chrono::microseconds(std::llround(1e6 * root.number("age_s", 0, kOldestSeconds).value_or(0)));
   scenario.payload = read_choice(root, "payload", kPayloadNames, scenario.payload);
   for (const TomlTable& table : root.tables("fault")) scenario.faults.push_back(read_fault(table, vehicle));
   for (const TomlTable& table : root.tables("force")) scenario.forces.push_back(read_force(table, vehicle));
@@ -442,6 +446,7 @@ std::string to_toml(const Fault& fault, const Vehicle& vehicle) {
 std::string to_toml(const Scenario& scenario, const Vehicle& vehicle) {
   std::string out =
       fmt::format("duration_s = {}\nseed = {}\n", toml_time(scenario.duration, 1s), scenario.seed);
+  if (scenario.age != 0ns) out += fmt::format("age_s = {}\n", toml_time(scenario.age, 1s));
   if (scenario.payload != Payload::random) {
     out += fmt::format("payload = {}\n", choice_text(scenario.payload, kPayloadNames));
   }
