@@ -46,7 +46,7 @@ def printed(folder):
     """The log's time in seconds, and the program's in nanoseconds, by what it said."""
     text = (folder / "logs/heater.log").read_text()
     return [
-        (word, float(at), int(now)) for at, word, now in re.findall(r"([\d.]+)\D+?(\w+) (\d+)$", text, re.M)
+        (word, float(at), int(now)) for at, word, now in re.findall(r"^([\d.]+) .*: (\w+) (\d+)$", text, re.M)
     ]
 
 

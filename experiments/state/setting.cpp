@@ -1,0 +1,46 @@
+// A replica for mission.py: 1 kB, with a setting that is written once. It prints how long each join took.
+#include <cstdio>
+#include <kestrel.hpp>
+
+namespace {
+
+using namespace std::chrono_literals;
+using kestrel::node::Position;
+
+struct Settings {
+  std::uint64_t commands = 0;
+  std::uint8_t setting = 0;
+  std::array<std::uint8_t, 1000> table{};
+
+  void apply(Position position, const kestrel::node::Entry& input, std::string_view stream) {
+    if (stream == "radio.setting") {
+      setting = input.data[0];
+    } else {
+      table[(++commands + position) % table.size()] ^= input.data[0];
+    }
+  }
+};
+
+struct Computer : kestrel::Replicated<Settings> {
+  kestrel::node::Host* host = nullptr;
+  std::optional<kestrel::Nanos> joined_at;
+
+  Computer() : Replicated("obc") {}
+
+  void on_start(kestrel::node::Host& node) override { host = &node; }
+  void on_view(Position /*position*/, kestrel::NodeSet /*members*/) override {
+    joined_at = joined_at.value_or(host->now());
+  }
+  void on_excluded() override { joined_at.reset(); }
+  void on_in_step(Position /*position*/) override {
+    if (!joined_at) return;
+    host->check(state()->setting == 0x5A, "the setting of the first second is gone");
+    std::printf("in step after %.1f ms with %lu commands\n", (host->now() - *joined_at) / 1.0ms,
+                state()->commands);
+    std::fflush(stdout);
+  }
+};
+
+}  // namespace
+
+int main() { return kestrel::run<Computer>(); }
