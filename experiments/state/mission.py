@@ -46,7 +46,7 @@ fault = [{{kind = "send", stream = "radio.setting", data = "5a", at_ms = 500}},
 )
 run = out / "run"
 command = [kestrel, "run", out / "vehicle.toml", out / "scenario.toml", "--keep", "600", "--out", run]
-flight = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+flight = subprocess.Popen(command, stdout=open(out / "verdict.txt", "w"), stderr=subprocess.DEVNULL)
 samples = []  # bus time in hours, and in kB the bus process, the largest replica and the largest disk
 while flight.poll() is None:
     time.sleep(2)

@@ -4,7 +4,6 @@
 
 namespace {
 
-using namespace std::chrono_literals;
 using kestrel::node::Position;
 
 struct Settings {
@@ -35,7 +34,7 @@ struct Computer : kestrel::Replicated<Settings> {
   void on_in_step(Position /*position*/) override {
     if (!joined_at) return;
     host->check(state()->setting == 0x5A, "the setting of the first second is gone");
-    std::printf("in step after %.1f ms with %lu commands\n", (host->now() - *joined_at) / 1.0ms,
+    std::printf("in step after %.1f ms with %lu commands\n", 1e-6 * (host->now() - *joined_at).count(),
                 state()->commands);
     std::fflush(stdout);
   }

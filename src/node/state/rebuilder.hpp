@@ -58,6 +58,8 @@ class Rebuilder {
   [[nodiscard]] bool is_done(const Outlook& outlook) const {
     return phase_ == Phase::following && !asked_ && next_ >= outlook.held_from;
   }
+  // It has been blocked for longer than the disks take to settle a restart.
+  [[nodiscard]] bool is_stuck() const { return blocked_since_ != kNever && pause_ == kLongestPause; }
   [[nodiscard]] Position next() const { return next_; }
 
   // It lasts until the next work(). Call on_asked if it is granted.
@@ -96,6 +98,7 @@ class Rebuilder {
   void take(Position position, const Entry& entry);
   void advance(Position to);
   [[nodiscard]] Range own_from(Position from) const;
+  [[nodiscard]] Position own_hole_end(Position from) const;
   bool read_own_disk(Position end);
   [[nodiscard]] Range next_window(Position end) const;
   [[nodiscard]] bool is_out_of_patience(const Outlook& outlook) const;
@@ -142,10 +145,10 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
                          : phase_ == Phase::seeking ? keeper_.image().mark()
                                                     : next_;
   if (newest_ > begun) start_at(newest_);
-  if (phase_ == Phase::locating && own_from(0).first == 0) start_at(0);
+  if (phase_ == Phase::locating && (own_from(0).first == 0 || own_hole_end(0) != 0)) start_at(0);
   const bool defers = outlook.now < outlook.defers_until;
   if (phase_ == Phase::locating) {
-    if (defers) return outlook.defers_until;
+    if (defers) return outlook.now + kLeastPause;  // its disk may yet show where the log begins
     wish_.emplace();
     return kNever;
   }
@@ -159,8 +162,11 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (next_ >= end) return kNever;
   if (read_own_disk(end)) return outlook.now + kBetweenSlices;
   if (outlook.now < retry_at_) return retry_at_;
-  if (defers && window_ > 2 * kFirstWindow) return outlook.defers_until;
-  const bool must_look = is_out_of_patience(outlook) && looked_at_ < blocked_since_;
+  // A window that crosses a hole of unknown length is as long as all that has followed the checkpoint.
+  const bool is_unbounded = in_hole_ && own_hole_end(next_) == next_;
+  if (defers && (window_ > 2 * kFirstWindow || is_unbounded)) return outlook.now + kLeastPause;
+  const bool must_look = (is_unbounded && looked_at_ < computers_since_) ||
+                         (is_out_of_patience(outlook) && looked_at_ < blocked_since_);
   wish_ = (replays_ >= kReplaysBetweenLooks && !defers) || must_look ? Fetch{} : Fetch{next_window(end)};
   return kNever;
 }
@@ -231,10 +237,17 @@ inline bool Rebuilder::read_own_disk(Position end) {
   return true;
 }
 
+// Of what its own disk has closed from there on.
+inline Position Rebuilder::own_hole_end(Position from) const {
+  const Range closed = disk_ != nullptr ? disk_->closed_from(from).value_or(Range{}) : Range{};
+  return closed.first == from ? std::max(closed.end, from) : from;
+}
+
 // No fetch can be called off, so each is short. But a hole between eras has millions of positions.
 inline Range Rebuilder::next_window(Position end) const {
-  return {next_, std::min({in_hole_ ? end : next_ + std::min(window_, longest_window_), end,
-                           own_from(next_ + 1).first})};
+  Position limit = own_hole_end(next_);
+  if (limit == next_) limit = in_hole_ ? end : next_ + std::min(window_, longest_window_);
+  return {next_, std::min({limit, end, own_from(next_ + 1).first})};
 }
 
 inline void Rebuilder::on_fetched(Position position, const Entry& entry) {
@@ -272,7 +285,7 @@ inline void Rebuilder::on_fetch_done(const Outlook& outlook) {
     blocked_since_ = std::min(blocked_since_, outlook.now);
     retry_at_ = outlook.now + std::exchange(pause_, std::min(2 * pause_, kLongestPause));
   }
-  if (sure_to != next_) in_hole_ = sure_to == end && given_end_ == next_;
+  if (sure_to != next_) in_hole_ = sure_to == end && given_end_ == next_ && own_hole_end(end - 1) != end;
   if (sure_to != next_ && given_end_ == end) window_ = std::min(2 * window_, kLongestWindow);
   advance(sure_to);
 }

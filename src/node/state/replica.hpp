@@ -65,6 +65,9 @@ class Replica {
   void send_part();
   [[nodiscard]] Rebuilder::Outlook outlook() const;
   [[nodiscard]] std::optional<Fetch> wish() const { return rebuilds_ ? rebuilder_.wish() : std::nullopt; }
+  [[nodiscard]] bool may_rebuild() const { return !has_state_ && author_ == 0 && (holders_ & ~me_) == 0; }
+  // No fetch can be called off, so a long one of the program's would hold that up.
+  [[nodiscard]] bool reserves_fetch() const { return may_rebuild() && !rebuilder_.is_stuck(); }
 
   const vehicle::State& state_;
   Keeper keeper_;
@@ -246,7 +249,7 @@ inline Nanos Replica::work() {
   next_work_ = kNever;
   rebuilds_ = false;
   if (members_ == 0) return kNever;
-  if (!has_state_ && author_ == 0 && (holders_ & ~me_) == 0) rebuild();
+  if (may_rebuild()) rebuild();
   if (has_state_) publish();
   if (!has_state_ && author_ == me_) send_mark(Mark::withdrawn);
   if (receipt_ && unaccepted_ == kNowhere && may_send(kReceipt))

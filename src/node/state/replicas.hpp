@@ -20,8 +20,13 @@ class Replicas : public Interposer {
   }
   void on_last_call() override {
     is_over_ = true;
-    set_alarm(alarm_at_ = kNever);
+    settle();
     Interposer::on_last_call();
+  }
+  void on_left() override {
+    is_over_ = true;
+    settle();
+    Interposer::on_left();
   }
   void on_accept(StreamId stream, Serial n, Position position, bool late) override {
     Interposer::on_accept(stream, n, position, late);
@@ -59,14 +64,18 @@ class Replicas : public Interposer {
 
   bool fetch_for_program(Fetch fetch);
   bool begin(Fetch fetch) { return fetch.range ? host().replay(*fetch.range) : host().fetch_latest(); }
+  [[nodiscard]] bool is_fetch_reserved() const {
+    return !is_over_ && std::ranges::any_of(replicas_, &Replica::reserves_fetch);
+  }
   void settle();
 
   std::span<Replica* const> replicas_;
   std::span<const vehicle::Stream> streams_;
   Replica* fetcher_ = nullptr;
-  std::optional<Fetch> put_off_;  // the program's, until the replica's is done
+  std::optional<Fetch> put_off_;  // the program's, while a replica needs the fetch
   std::size_t turn_ = 0;          // among the replicas, to fetch
   Nanos alarm_at_ = kNever;
+  bool program_fetches_ = false;
   bool is_over_ = false;
 };
 
@@ -100,33 +109,35 @@ inline void Replicas::on_entries(Position first, std::span<const Entry> entries)
 }
 
 inline bool Replicas::fetch_for_program(Fetch fetch) {
-  if (fetcher_ == nullptr) return begin(fetch);
-  if (put_off_) return false;
+  if (program_fetches_ || put_off_) return false;
+  if (fetcher_ == nullptr && !is_fetch_reserved()) return program_fetches_ = begin(fetch);
   put_off_ = fetch;
   return true;
 }
 
-// The program and the replicas take turns.
 inline void Replicas::on_fetch_done() {
   Replica* const replica = std::exchange(fetcher_, nullptr);
   if (replica != nullptr) replica->rebuilder_.on_fetch_done(replica->outlook());
-  const std::optional<Fetch> waiting = std::exchange(put_off_, std::nullopt);
-  const bool is_refused = waiting && !begin(*waiting);  // the node has left
+  const bool was_programs = std::exchange(program_fetches_, false);
   settle();
-  if (is_refused) Interposer::on_provisional(waiting->range.value_or(Range{}).first);
-  if (is_refused || replica == nullptr) Interposer::on_fetch_done();
+  if (was_programs) Interposer::on_fetch_done();
 }
 
 inline void Replicas::settle() {
-  if (is_over_) return;
   Nanos next = kNever;
-  for (Replica* replica : replicas_) next = std::min(next, replica->work());
-  for (std::size_t tried = 0; fetcher_ == nullptr && tried < replicas_.size(); ++tried) {
+  for (Replica* replica : replicas_) next = std::min(next, is_over_ ? kNever : replica->work());
+  if (std::exchange(alarm_at_, next) != next) set_alarm(next);
+  for (std::size_t tried = 0; !is_over_ && fetcher_ == nullptr && tried < replicas_.size(); ++tried) {
     Replica* const replica = replicas_[++turn_ % replicas_.size()];
     if (const std::optional<Fetch> wish = replica->wish(); wish && begin(*wish))
       (fetcher_ = replica)->rebuilder_.on_asked();
   }
-  if (std::exchange(alarm_at_, next) != next) set_alarm(next);
+  if (!put_off_ || fetcher_ != nullptr || is_fetch_reserved()) return;
+  const Fetch fetch = *std::exchange(put_off_, std::nullopt);
+  program_fetches_ = begin(fetch);
+  if (program_fetches_) return;
+  Interposer::on_provisional(fetch.range.value_or(Range{}).first);  // the node has left
+  Interposer::on_fetch_done();
 }
 
 }  // namespace kestrel::node

@@ -76,6 +76,8 @@ def test_each_language_has_the_totals_of_the_log(kestrel, root, binary, example,
             '"other"',
             "is a replica of the state obc, but its program does not keep that",
         ),
+        ("totals.py", "self.sum = 0", "self.sum, self.a = 0, [[]] * 2", "a[1] is the same object as state.a[0]"),
+        ("totals.py", "self.sum = 0", "self.sum, self.a = 0, {1: bytearray()}", "state.a[1] is a bytearray"),
         ("vehicle.toml", "bytes = 64", "bytes = 8", "needs more than the `bytes` of its [[state]]"),
     ],
 )
@@ -108,6 +110,20 @@ def test_a_program_sees_no_checkpoint_and_can_fetch_during_a_rebuild(example, fl
     )
     edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
     assert fly()["states"][0]["in_step"] == ["fc-a", "fc-b", "fc-c"]
+
+
+def test_a_programs_long_replay_does_not_hold_up_the_rebuild(example, fly):
+    edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
+    edit(example / "vehicle.toml", "period_ms = 20", "period_ms = 0.5")
+    alone = fly()["states"][0]["slowest_rebuild_us"]
+    edit(
+        example / "totals.py",
+        "    def on_in_step",
+        "    def on_view(self, view):\n        self.node.replay(0, view.position)\n\n"
+        "    def on_fetch_done(self):\n        print('fetched')\n\n    def on_in_step",
+    )
+    assert 0 < fly()["states"][0]["slowest_rebuild_us"] < 1.5 * alone
+    assert "life 2 out: fetched" in (example / "run/logs/fc-a.log").read_text()
 
 
 def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root, example, monkeypatch):
