@@ -21,7 +21,7 @@ classes = {{command = 200, bulk = 1000}}
 node = [{", ".join(f'{{name = "{name}", role = "computer", program = ["{program}"]}}' for name in computers)},
         {{name = "radio"}}]
 stream = [{{name = "radio.command", sender = "radio", class = "command", bytes = 8, period_ms = 100}},
-          {{name = "radio.setting", sender = "radio", class = "command", bytes = 1, period_ms = 1000, ground = true}}]
+  {{name = "radio.setting", sender = "radio", class = "command", bytes = 1, period_ms = 1000, ground = true}}]
 [[state]]
 name = "obc"
 replicas = {json.dumps(computers)}
@@ -45,7 +45,16 @@ fault = [{{kind = "send", stream = "radio.setting", data = "5a", at_ms = 500}},
 """
 )
 run = out / "run"
-command = [kestrel, "run", out / "vehicle.toml", out / "scenario.toml", "--keep", "600", "--out", run]
+command: list[Path | str] = [
+    kestrel,
+    "run",
+    out / "vehicle.toml",
+    out / "scenario.toml",
+    "--keep",
+    "600",
+    "--out",
+    run,
+]
 flight = subprocess.Popen(command, stdout=open(out / "verdict.txt", "w"), stderr=subprocess.DEVNULL)
 samples = []  # bus time in hours, and in kB the bus process, the largest replica and the largest disk
 while flight.poll() is None:
@@ -58,10 +67,14 @@ while flight.poll() is None:
         }
         disk = max(sum(file.stat().st_size for file in one.iterdir()) for one in (run / "disks").iterdir())
         now = json.loads(subprocess.run([kestrel, "status", run, "--json"], capture_output=True).stdout)
-        samples.append((now["time_s"] / 3600, memory["bus"], max(map(memory.__getitem__, computers)), disk // 1000))
+        samples.append(
+            (now["time_s"] / 3600, memory["bus"], max(map(memory.__getitem__, computers)), disk // 1000)
+        )
 
 lines = "".join((run / f"logs/{name}.log").read_text() for name in computers)
-joins = [(float(at) / 3600, float(ms)) for at, ms in re.findall(r"^([\d.]+) .*in step after ([\d.]+)", lines, re.M)]
+joins = [
+    (float(at) / 3600, float(ms)) for at, ms in re.findall(r"^([\d.]+) .*in step after ([\d.]+)", lines, re.M)
+]
 print("| hours | bus process, kB | replica, kB | disk, kB | times in step | median, ms | slowest, ms |")
 for start in (hours * quarter / 4 for quarter in range(4)):
     most = [max(column) for column in zip(*(row for row in samples if start <= row[0] < start + hours / 4))]

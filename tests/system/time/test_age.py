@@ -117,7 +117,7 @@ def test_a_campaign_and_a_plant_have_the_age(kestrel, heater, environment, tmp_p
     vehicle = heater(
         """
         def on_deliver(self, message):
-            self.node.check(abs(self.node.sense("time") - self.node.now_ns / 1e9) < 0.1, "the plant is another age")
+            self.node.check(abs(self.node.sense("time") - self.node.now_ns / 1e9) < 0.1, "another age")
             self.node.check(self.node.now_ns // kestrel.MS < 2**32, "the count has wrapped")
         """
     )
