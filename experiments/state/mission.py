@@ -59,7 +59,7 @@ flight = subprocess.Popen(command, stdout=open(out / "verdict.txt", "w"), stderr
 samples = []  # bus time in hours, and in kB the bus process, the largest replica and the largest disk
 while flight.poll() is None:
     time.sleep(2)
-    with suppress(OSError, ValueError, IndexError):  # a node is down
+    with suppress(OSError, ValueError, LookupError):  # a node is down
         pids = json.loads((run / "pids.json").read_text())
         memory = {
             name: int(re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
