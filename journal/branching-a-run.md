@@ -27,3 +27,15 @@ One branch runs at a time while its trunk stands still, and the cores are filled
 - Threads are counted after the fork, since some libraries end their pools for it.
 
 Nothing can list all that a fork fails to copy. So a family's first failure is flown afresh too, and if the two differ, the rest of the family is. A branch that wrongly passes is not noticed, and `--no-branch` is for that doubt.
+
+## The adversary
+
+Booting was over a third of a short search, so its trials were made branches too. Each thread had a process that held a booted run, grown to just before the first fault, and forked it for each trial. Five searches printed the same as before, and all took longer.
+
+| Kestrel-9, one climb of 200 steps | 0 | 2 | 4 | 6 | 8 | 22 |
+| --- | --- | --- | --- | --- | --- | --- |
+| core-seconds, afresh | 3.7 | 6.3 | 5.0 | 3.6 | 2.5 | 8.4 |
+| as branches | 4.8 | 7.5 | 5.0 | 4.9 | 3.4 | 9.4 |
+
+A trial takes 12 to 40 ms, and a branch touches 1,100 pages, each of which is a fault. On this busy virtual machine those cost 3 to 8 ms in the kernel, which is more than the boot. So it is kept only in `experiments/adversary-branches`.
+What would pay is a copy without faults: keep a run's objects in an arena, and put that back with `memcpy`. It needs a global `operator new`, and one static that is first used inside a trial would corrupt it. It is not built.

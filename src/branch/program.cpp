@@ -16,12 +16,6 @@ using link::Letter;
 
 constexpr int kProgramSocket = STDERR_FILENO + 1;
 
-std::array<os::Fd, 2> socket_pair() {
-  std::array<int, 2> ends{};
-  os::checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  return {os::Fd(ends[0]), os::Fd(ends[1])};
-}
-
 // The program that has made the copy then kills it, and closes its own end.
 void end_copy(link::Channel& channel) {
   ::shutdown(channel.fd(), SHUT_WR);
@@ -33,15 +27,16 @@ void end_copy(link::Channel& channel) {
 
 Program::Program(const std::string& name, const std::vector<std::string>& words, link::Layout layout,
                  const std::function<void()>& prepare)
-    : Program(socket_pair(), name, words, layout, prepare) {}
+    : Program(link::channel_pair(), name, words, layout, prepare) {}
 
-Program::Program(std::array<os::Fd, 2> ends, const std::string& name, const std::vector<std::string>& words,
-                 link::Layout layout, const std::function<void()>& prepare)
-    : channel_(std::move(ends[0]), link::kLongestLetter), bell_(link::make_bell()) {
+Program::Program(std::array<link::Channel, 2> ends, const std::string& name,
+                 const std::vector<std::string>& words, link::Layout layout,
+                 const std::function<void()>& prepare)
+    : channel_(std::move(ends[0])), bell_(link::make_bell()) {
   const auto become = [&] {
     os::leave_terminal();
     for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(STDIN_FILENO, output);  // /dev/null
-    ::dup2(ends[1].get(), kProgramSocket);
+    ::dup2(ends[1].fd(), kProgramSocket);
     ::fcntl(kProgramSocket, F_SETFD, 0);
     ::close_range(kProgramSocket + 1, ~0U, 0);
     ::setenv(link::kTreeVariable, std::to_string(kProgramSocket).c_str(), 1);
@@ -59,9 +54,9 @@ void Program::await_hello() {
 }
 
 void Program::ask_for_copy(const std::string& folders, bool is_node) {
-  auto [ours, theirs] = socket_pair();
-  copy_.emplace(Copy{{std::move(ours), link::kLongestLetter}, link::make_bell()});
-  const std::array given{theirs.get(), copy_->bell.get()};
+  auto [ours, theirs] = link::channel_pair();
+  copy_.emplace(Copy{std::move(ours), link::make_bell()});
+  const std::array given{theirs.fd(), copy_->bell.get()};
   Letter{Letter::Kind::copy, 0, std::as_bytes(std::span(folders))}.send(
       channel_, std::span(given).first(is_node ? 2 : 1));
 }

@@ -40,7 +40,7 @@ class Program {
     os::Fd bell;
   };
 
-  Program(std::array<os::Fd, 2> ends, const std::string& name, const std::vector<std::string>& words,
+  Program(std::array<link::Channel, 2> ends, const std::string& name, const std::vector<std::string>& words,
           link::Layout layout, const std::function<void()>& prepare);
 
   link::Channel channel_;

@@ -19,9 +19,15 @@ constexpr std::array kFeltByPrograms{crash,       crash,       crash, crash, cra
                                      power_cycle, power_cycle, pause, pause, link_down};
 // For a program to notice, and to act on, what the faults have done.
 constexpr Nanos kLeastTail = 250ms;
-constexpr double kLongerTailShare = 0.4;
+constexpr double kLongerTailShare = 1.0 / 3;
 
 Nanos in_micros(Nanos time) { return std::chrono::floor<std::chrono::microseconds>(time); }
+
+// To any node that is exposed.
+bool may_be_moved(const Fault& fault) {
+  const bool harms_disk = fault.disk != vehicle::DiskFate::kept || fault.kind == disk_corrupt;
+  return !fault.segment && fault.bus != BusChoice::link && !harms_disk;
+}
 
 // Those that would do if any kind may be drawn.
 Targets targets_for(const vehicle::Vehicle& vehicle, const Kinds& kinds, vehicle::Random& random) {
@@ -106,13 +112,13 @@ void AimedDraw::play(AimedFaults& faults, Moment moment, Nanos earliest) {
   for (int left = random_.pick(std::array{1, 1, 2, 2, 3}); left > 0 && !faults.spare.empty(); --left) {
     Fault fault = faults.spare.front();
     faults.spare.erase(faults.spare.begin());
-    choose_victim(fault, moment.node);
+    const Fault* last = faults.placed.size() > before ? &faults.placed.back() : nullptr;
+    const std::optional<Fault> twin = last != nullptr && random_.chance(0.4) ? twin_of(*last) : std::nullopt;
+    twin ? void(fault = *twin) : choose_victim(fault, moment.node);
     // A bug that takes two faults may need the second in the recovery from the first.
-    const bool follows = faults.placed.size() > before && random_.chance(0.25);
-    const Nanos anchor = !follows              ? moment.at()
-                         : random_.chance(0.5) ? faults.placed.back().at
-                                               : end_of(faults.placed.back());
-    choose_time(fault, std::min(anchor, duration_ - 1us), earliest);
+    Nanos anchor = moment.at();
+    if (last != nullptr && random_.chance(0.25)) anchor = random_.chance(0.5) ? last->at : end_of(*last);
+    if (!twin || random_.chance(0.5)) choose_time(fault, std::min(anchor, duration_ - 1us), earliest);
     faults.placed.push_back(fault);
   }
   Nanos calm = moment.at();
@@ -120,11 +126,24 @@ void AimedDraw::play(AimedFaults& faults, Moment moment, Nanos earliest) {
   faults.end = std::min<Nanos>(std::chrono::ceil<std::chrono::milliseconds>(calm + tail()), duration_);
 }
 
+// Redundant nodes share causes of failure, and programs are seldom tried without two of them.
+std::optional<Fault> AimedDraw::twin_of(Fault fault) {
+  if (limits_ || fault.node >= kMaxNodes || !may_be_moved(fault)) return std::nullopt;
+  const vehicle::Node& struck = vehicle_.nodes[fault.node];
+  NodeSet alike = 0;
+  for_each_node(targets_.exposed & ~vehicle_.retired_nodes() & ~only(fault.node), [&](NodeId id) {
+    const vehicle::Node& node = vehicle_.nodes[id];
+    const bool same_program = !node.program.empty() && node.program == struck.program;
+    alike |= (struck.is_computer() ? node.is_computer() : same_program && !node.is_computer()) ? only(id) : 0;
+  });
+  fault.node = random_.pick_node(alike);
+  return alike != 0 ? std::optional(fault) : std::nullopt;
+}
+
 // The moment's own node, or one whose program may depend on it, or else the one that was drawn.
 void AimedDraw::choose_victim(Fault& fault, NodeId that) {
-  const bool harms_disk = fault.disk != vehicle::DiskFate::kept || fault.kind == disk_corrupt;
   const bool on_disk = fault.kind == disk_full || fault.kind == sync_fail;
-  if (fault.segment || fault.bus == BusChoice::link || harms_disk || (limits_ && on_disk)) return;
+  if (!may_be_moved(fault) || (limits_ && on_disk)) return;
   NodeSet allowed = on_disk ? vehicle_.computers() : vehicle_.all_nodes() & ~vehicle_.retired_nodes();
   // An episode inside limits has its own targets, which it shows by drawing `any` or `leader`.
   if (!limits_) {

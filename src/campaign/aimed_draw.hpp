@@ -34,6 +34,7 @@ class AimedDraw {
   std::vector<vehicle::Fault> hand();
   vehicle::Fault any_fault();
   void play(AimedFaults& faults, Moment moment, Nanos earliest);
+  std::optional<vehicle::Fault> twin_of(vehicle::Fault fault);
   void choose_victim(vehicle::Fault& fault, NodeId that);
   void choose_time(vehicle::Fault& fault, Nanos moment, Nanos earliest);
   Nanos lag();

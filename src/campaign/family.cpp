@@ -37,7 +37,15 @@ struct Family::Line {
   AimedDraw draw;
   std::list<AimedFaults> fresh;  // for each run to come, unless it follows a lead
   Nanos parting = kNever;        // from the rehearsal
-  std::vector<Lead> leads;
+  // Those of a name that the rehearsal lacks are the only way to it, so they come first.
+  std::vector<Lead> first_leads;
+  std::vector<Lead> other_leads;
+
+  [[nodiscard]] std::optional<Lead> choose_lead() {
+    if (!first_leads.empty() && random.chance(0.8)) return random.pick(first_leads);
+    if (!other_leads.empty() && random.chance(0.3)) return random.pick(other_leads);
+    return std::nullopt;
+  }
 };
 
 Family::Family(std::uint64_t first_seed, const sim::Job& base, const Kinds& kinds,
@@ -87,12 +95,9 @@ Family::Flight Family::fly_next(Line& line, bool is_wanted) {
   AimedFaults faults = line.fresh.front();
   line.fresh.pop_front();
   std::string name = line.aim.name;
-  if (!line.leads.empty() && (name.empty() || line.random.chance(0.5))) {
-    const Lead lead = line.random.pick(line.leads);
-    const auto& [found, times] =
-        *std::next(lead.moments.begin(), static_cast<std::ptrdiff_t>(line.random.below(lead.moments.size())));
-    faults = line.draw.after(lead.faults, one_of(times, line.random));
-    name = found;
+  if (const std::optional<Lead> lead = line.choose_lead()) {
+    faults = line.draw.after(lead->faults, one_of(lead->moments, line.random));
+    name = lead->name;
   }
   // Faults could hide a failure that needs none.
   if (seed == first_seed_ && rehearsal_.failed_runs != 0) faults = {{}, {}, base_.scenario.duration};
@@ -117,9 +122,11 @@ Family::Flight Family::fly_next(Line& line, bool is_wanted) {
   }
   // Its end is no proof that the trigger would not have fired.
   if (scenario.duration != base_.scenario.duration) tally.unfired_runs = rehearsal_.unfired_runs;
-  Moments found = new_among(std::exchange(tally.moments, {}), faults.start());
-  if (tally.failed_runs == 0 && !found.empty() && !faults.spare.empty())
-    line.leads.push_back({std::move(faults), std::move(found)});
+  const Moments found = new_among(std::exchange(tally.moments, {}), faults.start());
+  if (tally.failed_runs != 0 || faults.spare.empty()) return flight;
+  for (const auto& [mark, times] : found)
+    (rehearsal_.moments.contains(mark) ? line.other_leads : line.first_leads)
+        .push_back({faults, mark, times});
   return flight;
 }
 

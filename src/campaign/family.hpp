@@ -21,7 +21,7 @@ class Flier {
 class Family {
  public:
   static constexpr std::uint64_t kLines = 8;
-  static constexpr std::uint64_t kSize = 8 * kLines;
+  static constexpr std::uint64_t kSize = 16 * kLines;
   // The first family begins with seed 1.
   static constexpr std::uint64_t place_of(std::uint64_t seed) { return (seed - 1) % kSize; }
   static constexpr std::uint64_t first_seed_of(std::uint64_t seed) { return seed - place_of(seed); }
@@ -43,10 +43,11 @@ class Family {
     std::string name;  // empty if the rehearsal has reached nothing
     Moment moment;
   };
-  // A run whose faults have led to new moments.
+  // A run whose faults have led to new moments of one name.
   struct Lead {
     AimedFaults faults;
-    Moments moments;
+    std::string name;
+    std::vector<Moment> moments;
   };
   struct Line;
 

@@ -1,7 +1,6 @@
 #include "campaign/trunk.hpp"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include "branch/tree.hpp"
@@ -80,13 +79,11 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
 Trunk::Trunk(const sim::Job& base, const deploy::Deployment& deployment, const Around& around,
              const fs::path& scratch)
     : base_(base), folder_(has_programs(base.vehicle) ? canonical(make_run_folder(scratch)) : "") {
-  std::array<int, 2> ends{};
-  os::checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  channel_.emplace(os::Fd(ends[0]), link::kLongestLetter);
-  link::Channel theirs(os::Fd(ends[1]), link::kLongestLetter);
+  std::array ends = link::channel_pair();
+  channel_.emplace(std::move(ends[0]));
   process_ = os::Child("trunk", [&] {
     channel_.reset();
-    serve_branches(theirs, base, deployment, around, folder_);
+    serve_branches(ends[1], base, deployment, around, folder_);
     return 0;
   });
 }

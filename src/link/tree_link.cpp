@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <csignal>
 #include <cstring>
@@ -84,6 +85,12 @@ Letter Letter::receive(Channel& channel, std::chrono::milliseconds patience) {
   if (message->size() < sizeof(LetterHead)) throw LinkError("its message has too few bytes");
   const auto& head = *reinterpret_cast<const LetterHead*>(message->data());
   return {static_cast<Kind>(head.kind), head.number, message->subspan(sizeof head)};
+}
+
+std::array<Channel, 2> channel_pair() {
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  return {Channel(Fd(ends[0]), kLongestLetter), Channel(Fd(ends[1]), kLongestLetter)};
 }
 
 void send_disk(Channel& channel, disk::Medium& disk) {

@@ -50,6 +50,9 @@ struct Letter {
   static Letter receive(Channel& channel, std::chrono::milliseconds patience = Channel::kForever);
 };
 
+// The two ends of a new socket, for Letters or other long messages.
+std::array<Channel, 2> channel_pair();
+
 void send_disk(Channel& channel, disk::Medium& disk);
 // In place of all that it holds.
 void receive_disk(Channel& channel, disk::Medium& disk, std::chrono::milliseconds patience);

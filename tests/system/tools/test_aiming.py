@@ -168,16 +168,16 @@ def test_a_program_that_cannot_be_forked_is_replayed(aim, tmp_path, first, why):
 
 def test_a_seeds_run_is_the_same_however_the_campaign_is_shared_out(aim, here, tmp_path):
     words = "--around", "frame:snapshot", "--around", "stream:a.out", "--examples", 0
-    whole = *words, "--seed", 60, "--seeds", 80
+    whole = *words, "--seed", 100, "--seeds", 80
     aim(None, *whole, out="whole", status=None)
     for shard in "1/2", "2/2":
         aim(None, *whole, "--shard", shard, out="shards", status=None)
     here("merge", "shards", "--examples", 0, status=None)
     summary = summary_of(tmp_path / "whole")
-    assert summary == summary_of(tmp_path / "shards") and summary["finished_seeds"] == "60-139"
+    assert summary == summary_of(tmp_path / "shards") and summary["finished_seeds"] == "100-179"
     assert all(mark["aimed_runs"] > 0 and mark["disturbed"] > 0 for mark in summary["marks"].values())
     histories = 0
-    for first, seeds in (60, 49), (109, 1), (110, 30):
+    for first, seeds in (100, 23), (123, 1), (124, 56):
         aim(None, *words, "--seed", first, "--seeds", seeds, "--baseline", "whole", out=first, status=None)
         part = summary_of(tmp_path / str(first))
         assert (part["baseline"]["same_runs"], part["baseline"]["new_failed_runs"]) == (seeds, 0)
@@ -186,7 +186,7 @@ def test_a_seeds_run_is_the_same_however_the_campaign_is_shared_out(aim, here, t
 
 
 def test_a_pool_gives_one_machines_results(aim, make_pool, tmp_path):
-    words = "--around", "opened", "--seed", 63, "--seeds", 4
+    words = "--around", "opened", "--seed", 127, "--seeds", 4
     aim(VALVE.replace("FOUND_OPEN", "os.remove(self.note)"), *words, out="alone")
     pool = make_pool()
     pool.servers[0].start(cores=2)
