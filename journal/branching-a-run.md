@@ -26,6 +26,8 @@ One branch runs at a time while its trunk stands still, and the cores are filled
 - A copy opens its files again, since an inherited descriptor shares its offset.
 - Threads are counted after the fork, since some libraries end their pools for it.
 
+A model tester found three ways to another history that the first version did not notice: a temporary file, which all branches shared; two descriptors of one offset; and hard links. So a branch has its own `TMPDIR`, descriptors stay paired, and the rest is replayed.
+
 Nothing can list all that a fork fails to copy. So a family's first failure is flown afresh too, and if the two differ, the rest of the family is. A branch that wrongly passes is not noticed, and `--no-branch` is for that doubt.
 
 ## The adversary

@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "link/late_states.hpp"
-#include "link/launcher.hpp"
 #include "link/node_process.hpp"
 
 namespace kestrel::branch {
@@ -37,7 +36,7 @@ NodeSet Crew::launch(NodeSet nodes) {
     programs_.erase(node);
     programs_.try_emplace(node, named.name, named.program, link::layout_of_node(setup_.seed, node), [&] {
       link::Attachment{.dir = folder_}.put_in_environment(named.name);
-      link::offer_files_in(folder_);
+      offer_folders_in(folder_);
     });
   });
   const std::string welcome = (nodes & programmed_) != 0 ? encode(link::Welcome{.setup = setup_}) : "";

@@ -51,6 +51,8 @@ void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) const {
       if (!is_real || !copy.mapped().is_directory()) remove(place);
       create_directory(place, entry);
       bring_up_to_date(entry, place);
+    } else if (!entry.is_regular_file() || entry.hard_link_count() > 1) {
+      throw Uncopyable("a program has made a hard link, a socket or a pipe among its files");
     } else if (!is_real || !copy.mapped().is_regular_file() || !is_unchanged(entry, place) ||
                entry.status().permissions() != status(place).permissions()) {
       remove_all(place);

@@ -2,8 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <stdexcept>
 
 namespace kestrel::branch {
+
+// It holds what a copy would not be the same as.
+struct Uncopyable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 class Mirror {
  public:
@@ -12,6 +18,7 @@ class Mirror {
 
   // Moves the folder to moved(), and puts a copy in its place. The last copy is used again, as far as it can
   // be.
+  // Throws Uncopyable, and has then moved nothing.
   void put_up();
   void take_down();
   [[nodiscard]] const std::filesystem::path& usual() const { return usual_; }

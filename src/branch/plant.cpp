@@ -1,6 +1,5 @@
 #include "branch/plant.hpp"
 
-#include "link/launcher.hpp"
 #include "link/plant_messages.hpp"
 #include "link/plant_process.hpp"
 
@@ -16,7 +15,7 @@ Plant::Plant(const node::Setup& setup, const std::filesystem::path& folder)
                           : declared_.program,
                link::layout_of_plant(setup.seed), [&] {
                  ::setenv(link::plant_messages::kPlantVariable, std::getenv(link::kTreeVariable), 1);
-                 if (!workspace_) link::offer_files_in(folder);
+                 if (!workspace_) offer_folders_in(folder);
                }) {
   program_.channel().send(encode(link::Welcome{.setup = setup}));
   program_.await_hello();

@@ -25,6 +25,12 @@ void end_copy(link::Channel& channel) {
 
 }  // namespace
 
+void offer_folders_in(const std::filesystem::path& run) {
+  link::offer_files_in(run);
+  create_directories(run / "tmp");
+  ::setenv("TMPDIR", (run / "tmp").c_str(), 1);
+}
+
 Program::Program(const std::string& name, const std::vector<std::string>& words, link::Layout layout,
                  const std::function<void()>& prepare)
     : Program(link::channel_pair(), name, words, layout, prepare) {}

@@ -10,6 +10,10 @@ namespace kestrel::branch {
 // A program that takes longer is left to an ordinary run, which knows how to judge that.
 inline constexpr std::chrono::seconds kPatience{30};
 
+// In a process that is about to become a program of that run. Its temporary files too must be where a
+// branch gets copies.
+void offer_folders_in(const std::filesystem::path& run);
+
 // Its calls throw link::LinkError if the program dies, stalls or exits with a failure.
 class Program {
  public:

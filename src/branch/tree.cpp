@@ -48,7 +48,11 @@ std::vector<std::pair<std::string_view, Program*>> Tree::programs() {
 
 std::string Tree::sprout() {
   if (!mirror_) return "";
-  mirror_->put_up();
+  try {
+    mirror_->put_up();
+  } catch (const Uncopyable& obstacle) {
+    return obstacle.what();
+  }
   const std::string folders = mirror_->moved().string() + '\0' + mirror_->usual().string();
   crew_.ask_for_copies(folders);
   if (plant_) plant_->program().ask_for_copy(folders, false);

@@ -234,7 +234,7 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
     fmt::print("{} runs were replayed from the start, and not branched: {}.\n", runs, why);
   if (was_never_aimed(summary)) fmt::print("NOT TRIED: no run reached anything that --around names.\n");
   if (tally.runs < suite.size() && summary["missing_shards"].empty())
-    fmt::print("The time was up. Finished: {}s {}.\n", suite.unit(), abridged(summary["finished_seeds"]));
+    fmt::print("{}", time_up_text(suite, tally));
   if (count(sources["protocol_or_vehicle"]) != 0)
     fmt::print("`kestrel issue NAME` describes a known issue, or those that fail a check of that name.\n");
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
@@ -246,6 +246,11 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
 ReportOptions::Rank ReportOptions::rank_of(const Suite& suite, const Failure& failure) const {
   const bool is_new = baseline && baseline->is_new(failure.group(), suite.number_of(failure.run));
   return {!is_new, failure.column};
+}
+
+std::string time_up_text(const Suite& suite, const Tally& tally) {
+  return fmt::format("The time was up. Finished: {}s {}.\n", suite.unit(),
+                     abridged(tally.finished.shifted(suite.number_of(0)).text()));
 }
 
 bool report(const Suite& suite, const shard::Merged& merged, const fs::path& folder,

@@ -24,6 +24,9 @@ struct ReportOptions {
   [[nodiscard]] Rank rank_of(const Suite& suite, const Failure& failure) const;
 };
 
+// A line that says which runs there was time for.
+std::string time_up_text(const Suite& suite, const Tally& tally);
+
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.
 // Returns whether it passed. The same results give the same report, however they were shared out.
 bool report(const Suite& suite, const shard::Merged& merged, const std::filesystem::path& folder,

@@ -114,6 +114,8 @@ class CampaignCommand : public Command {
       if (options_.workforce.pool) options_.workforce.pool->remove_finished();
       return passed ? kExitOk : kExitBroken;
     }
+    if (campaign::has_passed(options_.workforce.deadline))
+      fmt::print("{}", campaign::time_up_text(suite, tally));
     fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
                tally.runs, vehicle::shell_command({"kestrel", "merge", out_}));
     return tally.failed_runs == 0 ? kExitOk : kExitBroken;

@@ -21,16 +21,34 @@ namespace fs = std::filesystem;
 // /dev/null, /dev/zero, /dev/urandom and the like.
 constexpr unsigned kMemoryDevices = 1;
 
-// By descriptor.
-using OpenFiles = std::vector<std::pair<int, fs::path>>;
+struct OpenFile {
+  fs::path path;
+  std::vector<int> descriptors;  // that share one offset
+};
+using OpenFiles = std::vector<OpenFile>;
 
 bool is_under(const fs::path& path, const fs::path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+bool share_offset(int one, int other) {
+  const off_t before = ::lseek(other, 0, SEEK_CUR);
+  ::lseek(one, 1, SEEK_CUR);
+  const bool has_moved = ::lseek(other, 0, SEEK_CUR) != before;
+  ::lseek(one, -1, SEEK_CUR);
+  return has_moved;
+}
+
+// It remembers the inode, and refuses to write to a copy.
+bool is_sqlite(int descriptor) {
+  constexpr std::string_view kMagic = "SQLite format 3";
+  std::array<char, kMagic.size()> head{};
+  return ::pread(descriptor, head.data(), head.size(), 0) > 0 && std::ranges::equal(head, kMagic);
+}
+
 // Returns the obstacle.
-std::string list_files(std::span<const int> own, OpenFiles& files) {
-  std::vector<fs::path> links(fs::directory_iterator("/proc/self/fd"), {});
+std::string list_files(std::span<const int> own, const fs::path& moved, OpenFiles& files) {
+  const std::vector<fs::path> links(fs::directory_iterator("/proc/self/fd"), {});
   for (const fs::path& link : links) {
     const int descriptor = std::stoi(link.filename());
     struct stat status {};
@@ -38,7 +56,15 @@ std::string list_files(std::span<const int> own, OpenFiles& files) {
     if (S_ISCHR(status.st_mode) && major(status.st_rdev) == kMemoryDevices) continue;
     if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return "has a socket, a pipe or a device open";
     if (status.st_nlink == 0) return "has a file open that has no name";
-    files.emplace_back(descriptor, read_symlink(link));
+    const fs::path path = read_symlink(link);
+    if ((::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY) {
+      if (!is_under(path, moved)) return "has a file open for writing that is not its run's own";
+      if (is_sqlite(descriptor)) return "has an SQLite database open";
+    }
+    const auto same = std::ranges::find_if(files, [&](const OpenFile& file) {
+      return file.path == path && S_ISREG(status.st_mode) && share_offset(descriptor, file.descriptors[0]);
+    });
+    (same != files.end() ? *same : files.emplace_back(OpenFile{path, {}})).descriptors.push_back(descriptor);
   }
   return "";
 }
@@ -61,20 +87,22 @@ bool has_children() {
   return ::waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
-// A descriptor that is inherited shares its offset. Those that shared one before go on doing so only if they
-// append.
-void reopen(int descriptor, const fs::path& file) {
-  const os::Fd anew(os::checked(::open(file.c_str(), ::fcntl(descriptor, F_GETFL)), file.c_str()));
-  ::lseek(anew.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
-  const bool closes = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0;
-  os::checked(::dup3(anew.get(), descriptor, closes ? O_CLOEXEC : 0), "dup3");
+// Or they would share their offset with the original's.
+void reopen(std::span<const int> descriptors, const fs::path& file) {
+  const os::Fd anew(os::checked(::open(file.c_str(), ::fcntl(descriptors[0], F_GETFL)), file.c_str()));
+  ::lseek(anew.get(), ::lseek(descriptors[0], 0, SEEK_CUR), SEEK_SET);
+  for (const int descriptor : descriptors) {
+    const bool closes = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0;
+    os::checked(::dup3(anew.get(), descriptor, closes ? O_CLOEXEC : 0), "dup3");
+  }
 }
 
 }  // namespace
 
 SelfCopy copy_self(std::span<const int> own, const fs::path& moved, const fs::path& usual) {
   OpenFiles files;
-  if (std::string obstacle = list_files(own, files); !obstacle.empty()) return {-1, std::move(obstacle)};
+  if (std::string obstacle = list_files(own, moved, files); !obstacle.empty())
+    return {-1, std::move(obstacle)};
   if (has_children()) return {-1, "has started another process"};
   if (shares_memory(moved)) return {-1, "has shared memory"};
   const pid_t parent = ::getpid();
@@ -87,7 +115,7 @@ SelfCopy copy_self(std::span<const int> own, const fs::path& moved, const fs::pa
   const auto counterpart = [&](const fs::path& path) {
     return is_under(path, moved) ? usual / path.lexically_relative(moved) : path;
   };
-  for (const auto& [descriptor, file] : files) reopen(descriptor, counterpart(file));
+  for (const OpenFile& file : files) reopen(file.descriptors, counterpart(file.path));
   fs::current_path(counterpart(fs::current_path()));
   return {0, ""};
 }

@@ -4,7 +4,7 @@ function showFailures({ failures, runs }) {
   const seeds = group => Object.keys(COLUMNS).filter(column => group[column].count).map(column =>
     element("p", { className: "quiet" }, `Seeds, ${COLUMNS[column]}: ${group[column].runs}`));
   const groups = Object.entries(failures).map(([check, group]) => element("div", { className: "broken" },
-    element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("p", {}, group.what), ...seeds(group),
+    element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("div", {}, ...inLines(group.what)), ...seeds(group),
     ...Object.values(group.known_issues ?? {}).map(known => element("p", {}, `Seeds ${known.runs}: the ${known.title}.`)),
     ...group.examples.map(example => element("p", { className: "quiet" }, "Saved in ", element("code", {}, example.folder)))));
   byId("failures").parentElement.hidden = !groups.length;

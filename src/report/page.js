@@ -34,13 +34,19 @@ function showPromises({ promises }, note) {
       element("b", {}, promises[name].verdict), element("p", { className: "quiet" }, note(name)))));
 }
 
+// The lines after the first are a traceback, or two states side by side.
+function inLines(text) {
+  const [first, ...rest] = text.split("\n");
+  return rest.length ? [first, element("pre", {}, rest.join("\n"))] : [first];
+}
+
 function showBreaches({ promises, program_failures: failures }) {
   byId("breaches").replaceChildren(
     ...Object.entries(promises).filter(([, promise]) => promise.breaches).map(([name, { verdict, first: [first] }]) =>
       element("div", { className: `card ${verdict}` }, element("b", {}, `${capital(name)}, first at ${instant(first.t)}: `),
         first.what, element("p", {}, element("code", {}, first.event)),
         ...(first.known_issue ? [element("p", {}, `That is the ${first.known_issue.title}.`)] : []))),
-    ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), failure.text)));
+    ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), ...inLines(failure.text))));
 }
 
 function showGaps({ not_judged: gaps, silent_streams: silent = [], dropped = [] }) {

@@ -10,7 +10,7 @@ from pools import results_of
 from runs import summary_of
 from sketches import stream, write_vehicle
 
-HEAD = f"#!{sys.executable} -S\nimport kestrel, os, random, sys\nfrom kestrel import MS\n"
+HEAD = f"#!{sys.executable} -S\nimport kestrel, os, random, sys, tempfile\nfrom kestrel import MS\n"
 # It opens a valve at 200 ms and shuts it 10 ms later. A restart in between finds it open.
 VALVE = """
 class Valve(kestrel.Application):
@@ -37,12 +37,16 @@ class Diarist(kestrel.Application):
         random.seed(1)
         self.diary = open("diary", "ab+", buffering=0)
         self.table = open("table", "rb", buffering=0)
+        self.twin = os.dup(self.table.fileno())
+        self.scratch = tempfile.NamedTemporaryFile(buffering=0)
         self.node.set_timer(self.node.now_ns + 20 * MS)
 
     def on_timer(self):
         self.diary.write(self.table.read(1))
         sizes = os.path.getsize("diary"), self.diary.tell(), self.table.tell(), random.randrange(256)
-        self.node.submit("unit.out", bytes(size % 256 for size in sizes) * 2)
+        self.scratch.write(b"x")
+        sizes += os.lseek(self.twin, 0, os.SEEK_CUR), os.path.getsize(self.scratch.name), 0, 0
+        self.node.submit("unit.out", bytes(size % 256 for size in sizes))
         self.node.reached("tick")
         self.node.set_timer(self.node.now_ns + 20 * MS)
 
@@ -153,6 +157,8 @@ def test_programs_in_c_and_cpp_and_their_plants_branch(here, root, binary, tmp_p
     "first, why",
     [
         ("import _thread, time\n_thread.start_new_thread(time.sleep, (999,))", "has threads"),
+        ("log = open(__file__, 'a')", "has a file open for writing that is not its run's own"),
+        ("import sqlite3\n(db := sqlite3.connect('db')).execute('pragma user_version=1')", "has an SQLite"),
         ("pipe = os.pipe()", "has a socket, a pipe or a device open"),
         ("import mmap\nshared = mmap.mmap(-1, 9)", "has shared memory"),
         ("os.posix_spawnp('true', ['true'], os.environ)", "has started another process"),
@@ -164,6 +170,14 @@ def test_a_program_that_cannot_be_forked_is_replayed(aim, tmp_path, first, why):
     assert f"3 runs were replayed from the start, and not branched: the program of unit {why}" in said
     aim(program, "--around", "opened", "--seeds", 3, out="forked")
     assert summary_of(tmp_path / "out")["histories"] == summary_of(tmp_path / "forked")["histories"]
+
+
+def test_hard_links_are_not_taken_for_two_files(aim):
+    link = "if not os.path.exists('a'):\n    open('a', 'w').close(), os.link('a', 'b')"
+    program = link + VALVE.replace("FOUND_OPEN", "os.remove(self.note)")
+    assert (
+        "not branched: a program has made a hard link" in aim(program, "--around", "all", "--seeds", 1).stdout
+    )
 
 
 def test_a_seeds_run_is_the_same_however_the_campaign_is_shared_out(aim, here, tmp_path):

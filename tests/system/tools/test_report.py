@@ -208,6 +208,14 @@ def test_a_campaign_has_a_page_with_its_faults_and_failures(kestrel, six, tmp_pa
     assert not part("proved").is_displayed()
 
 
+def test_an_aimed_campaigns_page_has_its_marks(kestrel, six, tmp_path, show):
+    aims = "--around", "frame:beat", "--around", "frame:none", "--kinds", "pause", "--duration", 0.3
+    kestrel("campaign", six, "--seeds", 4, *aims, "--out", tmp_path / "aimed", status=None)
+    marks = table(show(tmp_path / "aimed")("aims"))
+    assert (marks["frame:none"]["reached"], marks["frame:beat"]["runs aimed"]) == ("never", "4")
+    assert marks["frame:beat"]["disturbed by"].startswith("pause ")
+
+
 def test_a_chain_is_measured_as_the_history_shows_it_and_stays_under_its_bound(kestrel, six, tmp_path, show):
     kestrel("run", six, "--duration", 0.3, "--out", tmp_path / "run")
     history = [json.loads(line) for line in kestrel("history", tmp_path / "run").stdout.splitlines()]
