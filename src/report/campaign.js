@@ -42,6 +42,6 @@ function showCampaign(summary, design) {
   for (const [id, counts] of [["covered", summary.faults], ["marks", summary.rare_paths ?? summary.marks]]) {
     byId(id).replaceChildren(...Object.entries(counts).map(([name, times]) => row("td", [words(name), times ? count(times) : "never"])));
   }
-  if (summary.plan.around?.length) showAims(summary.marks);
+  if (summary.replayed_runs) showAims(summary.marks);
   showDesign(design, design?.streams.map(({ name }) => ({ within: summary.worst_within_bound_us[name] ?? 0 })), summary);
 }
