@@ -70,6 +70,15 @@ void Scheduler::adapt_to_idleness() {
   }
 }
 
+// Cores are not alike: one of them may serve all the disk's interrupts. So none keeps the same vehicle last.
+void Scheduler::trade_places(std::span<Vehicle> running) {
+  if (running.size() < 2) return;
+  const auto elapsed = [](const Vehicle& vehicle) { return vehicle.progress->elapsed_ns.load(); };
+  const auto [last, first] = std::ranges::minmax_element(running, {}, elapsed);
+  if (elapsed(*last) > 0 && elapsed(*last) < elapsed(*first) - elapsed(*first) / 8)
+    std::swap(last->place, first->place);
+}
+
 // Those who have had least go next, each on its last core if that is free.
 void Scheduler::deal() {
   std::ranges::stable_sort(vehicles_, {}, &Vehicle::had);
@@ -87,6 +96,7 @@ void Scheduler::deal() {
     vehicle->place = std::ranges::min_element(sharers) - sharers.begin();
     ++sharers[vehicle->place];
   }
+  if (!paced_ && !in_lockstep_) trade_places(chosen);
   for (std::size_t rank = 0; const Vehicle& vehicle : vehicles_) {
     vehicle.progress->core.grant(rank++ < chosen.size() ? cores_[vehicle.place] : sim::CoreGrant::kWait);
   }

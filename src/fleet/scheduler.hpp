@@ -37,6 +37,7 @@ class Scheduler {
 
   [[nodiscard]] Ticks ticks() const;
   void adapt_to_idleness();
+  static void trade_places(std::span<Vehicle> running);
   void deal();
 
   std::vector<int> cores_;
