@@ -1,7 +1,5 @@
 #include "link/feeder.hpp"
 
-#include "link/pinned_disk.hpp"
-
 namespace kestrel::link {
 namespace {
 
@@ -14,21 +12,14 @@ NodeId lowest(NodeSet nodes) { return static_cast<NodeId>(std::countr_zero(nodes
 
 }  // namespace
 
-node::Reply Feeder::take_turn(NodeId node, node::Software& software, const node::Turn& turn,
-                              node::EventRing log, const std::function<bool()>& meanwhile) {
+node::Reply Feeder::take_turn(NodeId node, node::Software& software, const node::Turn& turn) {
   for (NodeSet* set : {&following_, &urgent_, &behind_}) *set &= ~only(node);
-  log_ = log;
-  const bool computer = contains(computers_, node);
-  std::optional<WhileSyncing> pastime;
-  // Not another computer, which might wait too.
-  if (computer)
-    pastime.emplace([this, &meanwhile] { return feed(~computers_) || (meanwhile && meanwhile()); });
-  const node::Reply reply = software.take(turn, log);
+  const node::Reply reply = software.take(turn, log_);
   if (turn.order != node::Order::lose_power && turn.order != node::Order::stop) following_ |= only(node);
   software_[node] = &software;
   // The horizon passes this only after the bus has read the reply, and never while the node is stalled.
   cursors_[node] = turn.log_end;
-  wakes_[node] = computer ? kLongAgo : reply.node_state->sleep.ends();
+  wakes_[node] = contains(computers_, node) ? kLongAgo : reply.node_state->sleep.ends();
   return reply;
 }
 

@@ -11,21 +11,22 @@ namespace kestrel::link {
 // For one thread. It feeds the nodes that have had their last turn from it.
 class Feeder {
  public:
-  Feeder(const Horizon& horizon, NodeSet computers) : horizon_(&horizon), computers_(computers) {}
+  Feeder(const Horizon& horizon, node::EventRing log, NodeSet computers)
+      : horizon_(&horizon), log_(log), computers_(computers) {}
 
-  // While the node waits for a real sync, it feeds others, and then calls `meanwhile` if that is set.
-  node::Reply take_turn(NodeId node, node::Software& software, const node::Turn& turn, node::EventRing log,
-                        const std::function<bool()>& meanwhile);
+  node::Reply take_turn(NodeId node, node::Software& software, const node::Turn& turn);
   // One node, for about a microsecond. False if none is behind.
   bool feed() { return feed(~NodeSet{0}); }
+  // Likewise, from within a computer's wait for its disk.
+  bool feed_diskless() { return feed(~computers_); }
 
  private:
   bool feed(NodeSet among);
   void look_at_horizon();
 
   const Horizon* horizon_;
-  NodeSet computers_;
   node::EventRing log_;
+  NodeSet computers_;
   std::uint64_t end_ = 0;  // the horizon, at the last look
   NodeSet following_ = 0;  // they have had a turn here, and will have another
   NodeSet urgent_ = 0;     // of those: they will soon wake, and have not heard all

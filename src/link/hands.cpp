@@ -13,9 +13,8 @@ class Hands::Hand {
     node::Turn turn;
   };
 
-  Hand(Hands& all, int core, node::EventRing log, const Feeder& feeder)
+  Hand(Hands& all, int core, const Feeder& feeder)
       : all_(all),
-        log_(log),
         feeder_(feeder),
         helper_(core, {std::bind_front(&Hand::take_turn, this), std::bind_front(&Hand::pass_time, this)}) {}
 
@@ -23,14 +22,16 @@ class Hands::Hand {
 
  private:
   // For the length of a sync, since a core that has halted is slow to wake.
-  static std::function<bool()> stay_awake() {
-    return [spin = Spin()]() mutable { return spin.give_way(); };
+  std::function<bool()> stay_awake() {
+    syncing_ = {};
+    return [this] { return feeder_.feed_diskless() || syncing_.give_way(); };
   }
 
   void take_turn(const Errand& errand) {
     Answer& answer = all_.answers_[errand.node];
+    const WhileSyncing waiting(stay_awake());
     try {
-      answer.reply = feeder_.take_turn(errand.node, *errand.software, errand.turn, log_, stay_awake());
+      answer.reply = feeder_.take_turn(errand.node, *errand.software, errand.turn);
     } catch (...) {
       answer.failure = std::current_exception();
     }
@@ -46,15 +47,15 @@ class Hands::Hand {
   }
 
   Hands& all_;
-  node::EventRing log_;
   Feeder feeder_;
+  Spin syncing_;
   std::array<std::uint32_t, kMaxNodes> answered_{};
   Helper<Errand> helper_;  // last, so that its thread ends first
 };
 
-Hands::Hands(std::span<const Share> shares, node::EventRing log, const Feeder& feeder) {
+Hands::Hands(std::span<const Share> shares, const Feeder& feeder) {
   for (const Share& share : shares) {
-    Hand* hand = hands_.emplace_back(std::make_unique<Hand>(*this, share.core, log, feeder)).get();
+    Hand* hand = hands_.emplace_back(std::make_unique<Hand>(*this, share.core, feeder)).get();
     for_each_node(share.nodes, [&](NodeId node) { hand_of_[node] = hand; });
   }
 }

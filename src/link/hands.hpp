@@ -12,7 +12,7 @@ namespace kestrel::link {
 class Hands {
  public:
   // Each gets a copy of that new feeder. Throws std::system_error if there can be no more threads.
-  Hands(std::span<const Share> shares, node::EventRing log, const Feeder& feeder);
+  Hands(std::span<const Share> shares, const Feeder& feeder);
   Hands(const Hands&) = delete;
   Hands& operator=(const Hands&) = delete;
   ~Hands();

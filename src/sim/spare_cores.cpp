@@ -120,11 +120,8 @@ void SpareCores::gather(link::Crew& crew) {
   if (options_.count == 0) last_look_ = read_idleness();
 }
 
-void SpareCores::attend(const Engine& engine, link::Crew& crew) {
-  if (options_.count != 0) {
-    if (!spread_) spread(engine, crew);
-    return;
-  }
+bool SpareCores::attend(const Engine& engine, link::Crew& crew) {
+  if (options_.count != 0) return spread_ || spread(engine, crew);
   const Spreading::Reading now{link::WallClock::now().time_since_epoch(), engine.now()};
   if (!spreading_) {
     spreading_.emplace(now);
@@ -134,6 +131,7 @@ void SpareCores::attend(const Engine& engine, link::Crew& crew) {
   if (advice == Spreading::Advice::gather) gather(crew);
   if (advice == Spreading::Advice::spread)
     spread(engine, crew) ? spreading_->on_spread(now) : spreading_->on_none_spare(now);
+  return spread_;
 }
 
 void SpareCores::report(std::map<std::string, std::uint64_t>& counters) const {

@@ -31,8 +31,8 @@ class SpareCores {
   SpareCores& operator=(const SpareCores&) = delete;
   ~SpareCores();
 
-  // Every few milliseconds of a run that is under way.
-  void attend(const Engine& engine, link::Crew& crew);
+  // Every few milliseconds of a run that is under way. Returns whether the nodes are on other cores.
+  bool attend(const Engine& engine, link::Crew& crew);
   void gather(link::Crew& crew);
   void report(std::map<std::string, std::uint64_t>& counters) const;
 

@@ -11,10 +11,10 @@ from runs import summary_of
 FAULTS = """
 duration_s = 0.6
 fault = [
-    {kind = "noise", bus = "both", frame_error_rate = 0.02},
-    {kind = "last_bit", bus = "both", rejected_by = 2, crash_sender = true, restart_after_ms = 30, at_ms = 50},
-    {kind = "pause", node = "any", at_ms = 200, for_ms = 45},
-    {kind = "crash", node = "leader", restart_after_ms = 40, at_ms = 350},
+  {kind = "noise", bus = "both", frame_error_rate = 0.02},
+  {kind = "last_bit", bus = "both", rejected_by = 2, crash_sender = true, restart_after_ms = 30, at_ms = 50},
+  {kind = "pause", node = "any", at_ms = 200, for_ms = 45},
+  {kind = "crash", node = "leader", restart_after_ms = 40, at_ms = 350},
 ]
 """
 
