@@ -85,6 +85,7 @@ class ReplayCommand final : public Command {
          "A vehicle file whose programs to run, if they have moved or been mended"}};
     given_.add_host_arguments(all);
     given_.add_node_arguments(all);
+    all.push_back(given_.cores_argument());
     given_.add_single_vehicle_arguments(all);
     return all;
   }

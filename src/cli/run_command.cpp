@@ -9,9 +9,7 @@ class RunCommand final : public Command {
   std::vector<Argument> arguments() override {
     std::vector<Argument> all = given_.common();
     given_.add_node_arguments(all);
-    all.push_back(
-        {"--cores", &given_.cores,
-         "Use so many cores, idle or not (same history). By default, up to 4 of those that are idle"});
+    all.push_back(given_.cores_argument());
     given_.add_single_vehicle_arguments(all);
     all.push_back({"--stop-at", &stop_at_s_,
                    "Hold it at this vehicle time, in seconds, until `kestrel step` or `continue`"});

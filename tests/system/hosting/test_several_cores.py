@@ -45,6 +45,15 @@ def test_the_history_and_the_disks_are_the_same(kestrel, root, tmp_path, vehicle
     assert printed[0] == printed[1]
 
 
+def test_a_replay_can_be_spread_too(kestrel, root, tmp_path):
+    (tmp_path / "faults.toml").write_text(FAULTS)
+    first, again = tmp_path / "first", tmp_path / "again"
+    kestrel("run", root / "vehicles/six-nodes.toml", tmp_path / "faults.toml", "--cores", 1, "--out", first)
+    kestrel("replay", first, "--cores", 2, "--out", again)
+    assert summary_of(again)["counters"]["cores"] == 2
+    assert kestrel("history", again).stdout == kestrel("history", first).stdout
+
+
 def test_nodes_on_another_core_can_be_stopped_killed_and_restarted(kestrel, binary, root, tmp_path):
     out = tmp_path / "run"
     arguments = "run", root / "vehicles/six-nodes.toml", "--duration", 3600, "--cores", 2, "--out", out
