@@ -98,7 +98,8 @@ std::vector<int> SpareCores::claim_others(int own) {
 bool SpareCores::spread(const Engine& engine, link::Crew& crew) try {
   const int own = ::sched_getcpu();
   const std::vector<int> others = claim_others(own);
-  if (others.empty()) {
+  // One other core would have nearly all the work to itself.
+  if (std::ssize(others) < (options_.count != 0 ? 1 : 2)) {
     claims_.clear();
     return false;
   }
