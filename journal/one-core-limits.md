@@ -14,9 +14,9 @@ Figures marked * are from a study on 0.7.0, which compared processor times of un
 | Controllers that only listen to a disturbed frame share a decoder | 8.8% fewer instructions for a climb of 60 steps. With it a climb of 200 went from 1.37 to 1.75 times 0.7.0, in two different comparisons. |
 | The checker plans a vehicle's overhead once | Up to 3%* of `adversary`'s instructions |
 | No prefetching where the core's cache holds all nodes | 1.03* in one process, with 2 MB. With 1 MB, prefetching still gains 1.03. |
-| No prefetching of a node that has just had a turn | PREFETCH |
+| No prefetching of a node that has just had a turn | 1.03 for `adversary` (1.02 to 1.04, three pairs on one core), and nothing in the mission. |
 | Programs do not load the libraries of FMUs | 48 C++ programs start in 0.53 s*, not 0.61. |
-| Programs load on idle cores | LOADING |
+| Programs load on idle cores | Not clear of the noise in a flight of ten seconds: 2.0 to 2.6 s, against 2.2 to 2.5. |
 | A fleet's last vehicle trades cores with its first | 1.13 for twenty on twenty cores: 4.7 to 6.8 s, against 5.2 to 6.9. It was quicker in five of six pairs. |
 
 **The long tail of [the table](where-the-time-goes.md)** was the vehicle on the core that takes all the disk's interrupts. On twenty cores without that one, the fleet took 4.0 and 4.4 s, and 6.4 s while the host was disturbed.
