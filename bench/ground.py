@@ -166,7 +166,9 @@ def check(given: argparse.Namespace, number: int, vehicle: Vehicle) -> tuple[Cou
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
-    parser.add_argument("--kestrel", type=Path, default=ROOT / "build/release/kestrel")
+    parser.add_argument(
+        "--kestrel", type=lambda name: Path(name).resolve(), default=ROOT / "build/release/kestrel"
+    )
     parser.add_argument("--vehicles", type=int, default=20)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--rate", type=float, default=100, help="commands a second, in all")

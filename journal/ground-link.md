@@ -41,3 +41,25 @@ Yamcs's published source gave two facts: an argument's calibrator is applied fro
 | **It is dropped, and the others wait while it catches up** | Taken. |
 
 Paced vehicles share one origin on the wall clock. With one each, a vehicle that started early would press on the window for the whole flight.
+
+## What it took
+
+`bench/ground.py` ran at full size five times, and in each every command had one true outcome. Four were on a borrowed machine of 16 cores ([why](sharing-cores.md#keeping-time)).
+
+| run | median from command to accept | worst lag |
+| --- | --- | --- |
+| The busy development machine, 10 s | 113 ms | 22 s |
+| 12 cores, 10 s, with the old leases | 27.6 ms | 1.3 s |
+| The same, with the first queue by lag | 25.6 ms | 0.6 s |
+| 14 cores, two of them shared with the link and the ground program, 20 s | 36.8 ms | 7.4 s |
+| 13 cores, 20 s, with the queue as it is | 28.3 ms | 2.6 s |
+
+The aim was 30 ms on a paced vehicle. One vehicle had 23.5 ms at 5 commands a second. At 25 a second, on a stream of 50, it had 34.6 ms, which includes their spacing. The protocol takes 20 to 24 ms of that, from the submit to the accept.
+
+| gap, on the busy machine | before | after |
+| --- | --- | --- |
+| `sim.step(0)`, which started `kestrel step`, and now asks the bus itself | 11.6 ms | 0.06 ms |
+| `wait_for`, for each message of the valve that it looks at | 16 ms | 5 ms |
+| A replay of 13,472 commands, which synced its journal for each, and now does so once | 11.5 s | 1.1 s |
+
+The link spends about 6 µs on a packet. UDP segmentation offload might lessen that, but needs runs of equal sizes, and a capture would show the packets joined. It was not built.

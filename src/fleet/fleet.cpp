@@ -96,8 +96,9 @@ class Fleet {
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
-    if (spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size())
-      scheduler_.emplace(cores, spec.paced, spec.lockstep.has_value());
+    shares_cores_ = spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size();
+    if (shares_cores_ && !spec.paced && !spec.lockstep) scheduler_.emplace(cores);
+    core_queue_ = shared_array<sim::CoreWish>(items_.size());
     if (spec.lockstep) {
       marshal_.emplace(sim::Lockstep(*spec.lockstep, shared_array<sim::Lockstep::Shared>(1)[0],
                                      shared_array<sim::Lockstep::Seat>(items_.size())),
@@ -112,6 +113,7 @@ class Fleet {
   ~Fleet() {
     sim::catch_interrupts();
     ::munmap(progress_.data(), progress_.size_bytes());
+    ::munmap(core_queue_.data(), core_queue_.size_bytes());
     ::munmap(shared_cores_.data(), shared_cores_.size_bytes());
   }
 
@@ -125,6 +127,7 @@ class Fleet {
       } else if (!reap_one()) {
         if (scheduler_) scheduler_->turn();
         if (marshal_) marshal();
+        if (shares_cores_ && spec_.paced) start_clocks();
         notice_failures();
         if (spec_.paced && !lag_told_) notice_lag();
         if (line_.due()) show_progress();
@@ -184,18 +187,20 @@ class Fleet {
 
   void start(std::size_t index) {
     const int item = static_cast<int>(items_[index]);
-    const int core = scheduler_ ? scheduler_->add(progress_[index]) : 0;
+    const int core =
+        scheduler_ ? scheduler_->add(progress_[index]) : shared_cores_[index % shared_cores_.size()].number;
     os::Child vehicle(folder_name(item), [&] {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = spec_.member(item);
       member.options.progress = &progress_[index];
       if (marshal_) member.options.lockstep = &marshal_->lockstep();
-      member.options.lockstep_place = index;
-      if (scheduler_) {
+      member.options.fleet_place = index;
+      if (shares_cores_) {
         sim::keep_to_core(core);
         member.options.pin = false;
         member.options.shared_cores = shared_cores_;
+        member.options.core_queue = core_queue_;
       }
       return run_in_own_directory(member.job, member.options);
     });
@@ -235,6 +240,16 @@ class Fleet {
     merged_.missing.push_back(folder_name(item));
     if (!sim::interrupted()) announce(item, "was cut short");
     return true;
+  }
+
+  // A paced vehicle that shares cores asks to wait once it is under way, until the first batch all are.
+  void start_clocks() {
+    constexpr double kMostLaunchS = 10;
+    const auto is_ready = [this](const auto& one) { return !progress_[one.first].core.granted(); };
+    clocks_started_ |=
+        std::ranges::all_of(running_, is_ready) || wall_s() > kMostLaunchS || sim::interrupted();
+    if (!clocks_started_) return;
+    for (const auto& [index, process] : running_) progress_[index].core.grant(shared_cores_.front().number);
   }
 
   void marshal() {
@@ -347,10 +362,13 @@ class Fleet {
   std::vector<link::Channel> links_;  // each `kestrel link` ends when its own closes
   std::optional<Scheduler> scheduler_;
   std::optional<Marshal> marshal_;
+  bool shares_cores_ = false;
   std::span<sim::SharedCore> shared_cores_;
+  std::span<sim::CoreWish> core_queue_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
   bool lag_told_ = false;
+  bool clocks_started_ = false;
   std::size_t started_ = 0;
   std::map<std::size_t, os::Child> running_;  // by index in items_
   std::set<std::uint64_t> failed_;            // items

@@ -18,7 +18,6 @@ int Scheduler::add(sim::Progress& vehicle) {
                        least == vehicles_.end() ? link::WallClock::duration{} : least->had});
   vehicle.core.grant(sim::CoreGrant::kWait);
   changed_ = true;
-  if (paced_ || in_lockstep_) ++extra_;
   return cores_[vehicles_.back().place];
 }
 
@@ -34,7 +33,7 @@ void Scheduler::turn() {
     if (vehicle.progress->core.granted()) vehicle.had += now - dealt_;
   }
   dealt_ = now;
-  if (!in_lockstep_) adapt_to_idleness();
+  adapt_to_idleness();
   deal();
 }
 
@@ -61,11 +60,9 @@ void Scheduler::adapt_to_idleness() {
   if (all < kTicksToJudge * cores_.size()) return;
   const std::uint64_t idle = now.idle - std::min(now.idle, ticks_.idle);
   ticks_ = now;
-  const bool lagging = std::ranges::any_of(
-      vehicles_, [](const Vehicle& vehicle) { return Nanos{vehicle.progress->lag_ns} > sim::kFarBehind; });
-  if (idle * 25 > all && !(lagging && extra_ >= cores_.size())) {
+  if (idle * 25 > all) {
     extra_ = std::min(extra_ + std::max<std::size_t>(idle * cores_.size() / all, 1), vehicles_.size());
-  } else if (paced_ ? lagging : idle * 100 < all) {
+  } else if (idle * 100 < all) {
     extra_ /= 2;
   }
 }

@@ -2,6 +2,7 @@
 //
 // Left to the kernel, vehicles on one core alternate at every hand-over and empty each other's caches. And
 // vehicles that each keep to one core finish unevenly unless their number is a multiple of the cores'.
+// A fleet that is paced or in lockstep has none, since waiting for a turn is itself lag.
 #pragma once
 
 #include <span>
@@ -13,10 +14,7 @@ namespace kestrel::fleet {
 
 class Scheduler {
  public:
-  // Waiting for a turn is itself lag, so paced vehicles take turns only while some cannot keep up otherwise.
-  // In lockstep they never do, since all would wait for the one whose turn it is not.
-  Scheduler(std::vector<int> cores, bool paced, bool in_lockstep)
-      : cores_(std::move(cores)), paced_(paced), in_lockstep_(in_lockstep) {}
+  explicit Scheduler(std::vector<int> cores) : cores_(std::move(cores)) {}
 
   // Returns the core to start on.
   int add(sim::Progress& vehicle);
@@ -41,8 +39,6 @@ class Scheduler {
   void deal();
 
   std::vector<int> cores_;
-  bool paced_;
-  bool in_lockstep_;
   std::vector<Vehicle> vehicles_;
   std::size_t added_ = 0;
   std::size_t extra_ = 0;  // vehicles that run beside another, because that one leaves its core idle

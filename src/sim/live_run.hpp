@@ -24,14 +24,10 @@ enum class Nodes : std::uint8_t {
   by_hand,  // whoever attaches
 };
 
-// A paced vehicle with this much lag is no longer keeping up.
-inline constexpr Nanos kFarBehind = std::chrono::milliseconds(300);
-
 // In memory that a bus process shares with its fleet.
 struct Progress {
   std::atomic<std::int64_t> elapsed_ns;  // in this part
   std::atomic<Nanos> vehicle_time;
-  std::atomic<std::int64_t> lag_ns;
   std::atomic<std::uint64_t> accepted;
   std::atomic<std::uint64_t> refused;
   std::atomic<std::uint64_t> violations;
@@ -72,8 +68,9 @@ struct RunOptions {
   Nanos earliest_restart{};  // of a resume that is replayed, or in lockstep
   // If there are any, it runs only when and where `progress` grants.
   std::span<SharedCore> shared_cores{};
+  std::span<CoreWish> core_queue{};
   const Lockstep* lockstep = nullptr;  // of its fleet
-  std::size_t lockstep_place = 0;
+  std::size_t fleet_place = 0;         // in those two
   // A shell command that runs that job from its files, if it has any.
   std::function<std::string(const Job&)> command_for;
   record::Provenance provenance;

@@ -41,7 +41,7 @@ bool Lockstep::arrive(std::size_t place, Nanos now, Nanos stride, bool under_way
   Seat& seat = seats_[place];
   seat.reached = now;
   seat.under_way = under_way;
-  ++seat.beats;
+  show_life(place);
   if (seat.state != State::in_step) rejoin(seat, now);
   const Survey all = survey();
   // The others' times are no later than their true ones, so this is never too little.

@@ -44,6 +44,7 @@ class Lockstep {
 
   // A vehicle's side. True if it may take another stride.
   bool arrive(std::size_t place, Nanos now, Nanos stride, bool under_way) const;
+  void show_life(std::size_t place) const { ++seats_[place].beats; }
   // After a false. It returns when the vehicle may go on, or sooner.
   void sleep(std::size_t place, std::chrono::milliseconds patience) const;
   // When vehicle time 0 was, for a paced fleet. None while some vehicle is starting or catching up.

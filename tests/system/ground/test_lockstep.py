@@ -15,7 +15,7 @@ from runs import summary_of
 WITNESS = """
     def on_start(self):
         self.name = os.path.basename(os.environ["KESTREL_DIR"])
-        self.diary = os.open("diary", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.diary = os.open(os.environ["DIARY"], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         self.node.set_timer(self.node.now_ns + kestrel.MS)
     def on_timer(self):
         os.write(self.diary, f"{self.name} {self.node.now_ns}\\n".encode())
@@ -73,7 +73,11 @@ def test_programs_see_their_times_kept_together_and_the_history_is_the_same(
     def fly(folder, *options):
         (tmp_path / "diary").unlink(missing_ok=True)
         words = ["fleet", vehicle, "--vehicles", 3, "--duration", 0.2, "--out", folder, *options]
-        kestrel(*words, env=environment, cwd=tmp_path, preexec_fn=lambda: os.sched_setaffinity(0, allowed))
+        kestrel(
+            *words,
+            env=environment | {"DIARY": str(tmp_path / "diary")},
+            preexec_fn=lambda: os.sched_setaffinity(0, allowed),
+        )
         return widest_gap_ms(tmp_path / "diary")
 
     # A line's time is up to a tick old, and a node's clock is not quite true.
