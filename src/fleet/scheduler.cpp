@@ -93,7 +93,7 @@ void Scheduler::deal() {
     vehicle->place = std::ranges::min_element(sharers) - sharers.begin();
     ++sharers[vehicle->place];
   }
-  if (!paced_ && !in_lockstep_) trade_places(chosen);
+  trade_places(chosen);
   for (std::size_t rank = 0; const Vehicle& vehicle : vehicles_) {
     vehicle.progress->core.grant(rank++ < chosen.size() ? cores_[vehicle.place] : sim::CoreGrant::kWait);
   }
