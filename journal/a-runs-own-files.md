@@ -37,7 +37,8 @@ A fleet's vehicles still shared the directory, so the same program failed there.
 - A fleet is resumed. So what the programs have written is kept in the vehicle's folder, and laid over the next copy. After a kill the next start does that, from a list of the copied files that is stored beside them.
 - The copy lies beside the vehicle's folder, and not in it. It has links to every folder above, and a pool copies and sends a vehicle's folder whole.
 
-A file that a program deletes is back after a resume. A script or module is linked, so a program that rewrites one still shares it.
+At first a file that a program had deleted was back after a resume, so a first-boot flag was taken twice. A model tester found that, and the deleted names are now kept too.
+A script or module is linked, so a program that rewrites one still shares it.
 
 ## Programs that change
 

@@ -32,7 +32,33 @@ Each gateway has a stream of reports. `docs/devices.md` says what they do. These
 | Two to five at once | 0.7.0 | 5 | 0 | 212 | 212 | 84 |
 | | reports | 0 | 3 | 0 | 248 | 0 |
 
-More commands go unwritten than before: 661 against 364, and 2,001 against 1,694. That was not traced. One likely cause is that a deaf writer yields to a gateway that has just rejoined, and does not hold them.
+More commands went unwritten than before: 661 against 364, and 2,001 against 1,694. A writer that had lost its segment yielded to a gateway that had just rejoined, and did not hold its commands.
+It now keeps the job until a command that both hold is about to run out of time. With that and the fixes below, these are the commands that were not written, on 700 fresh seeds from 1300000, and in brackets the runs:
+
+| faults | 0.7.0 | first version | now |
+| --- | --- | --- | --- |
+| A lost link as a gateway fails | 201 (47) | 367 (54) | 59 (14) |
+| Two to five at once | 837 (136) | 1,031 (164) | 850 (148) |
+
+The second row is still a little worse. Most such runs differ by a command or two, around a power cycle or a leave. We take that for the wait for a licence, and have not traced each.
+0.7.0 told of none of its losses, and doubled a command untold in 22 of those runs.
+
+In 3,300 fresh runs the oracle found no silent loss and no untold double, and the checker no breach of its rules for gateways. They were 700 each of `wild`, `aimed` and `spaced` from seed 1300000,
+and 300 each of `crash`, `ending`, `wild` and `leave` from 1310000, where three commands in ten had `if_uncertain = "drop"`. No crash alone lost or doubled a command with `"write"`.
+
+## A run's end, overruns and slow reports
+
+| fault | cause | cure |
+| --- | --- | --- |
+| A run's last readings were lost untold, in about 30 of 300 runs of `--modes ending`. | The last call skipped to the newest frame only if the gateway was not gaining on its backlog. | It always skips. That left 2 of 300, since the gaps of three streams did not fit in the last 250 ms at the reports' rate. So a gateway now learns when its last call will be, and gives up what cannot go by then as soon as the devices stop. None is left. |
+| A babble behind a full queue was counted short. | The count was an estimate from the device's pace. | The controller's own count, which Linux has, or else all that the segment can carry. Every stream is given the whole count. |
+| A writer wrote nothing for 60 ms after its link was back. | It had decided to yield, and had to tell three fates first, at one report in 36 ms. | The yield goes in the first report, and the heir finds the other fates itself. A writer that cannot report goes on trying. |
+
+An overrun's gap is now far too large on a segment with many streams. We thought of keeping the pace as the estimate and adding only the excess, but a babbler starves the others, so that is short in just the case that matters.
+One report for the gaps of all streams would have needed a new kind of report, and would tell a stream of more than twice its loss. Neither was built.
+
+Seeds 700003 and 701233 of a campaign on `pair.toml` miss the removal time, and the gateways have no part in that. In both, a second computer fails while the first has just restarted, and the group must restart.
+With the segments taken out, the shrunk faults fail on 15 and 1 of 40 seeds, as they do on 0.7.0. That is the known issue `removal-needs-a-returning-computer`.
 
 ## What failed on the way
 

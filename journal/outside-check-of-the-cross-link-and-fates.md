@@ -47,7 +47,7 @@ Ten runs gave `unknown` to a member. All had leavers, for whom that is allowed, 
 | find | kind | state at 50f9dea7 |
 | --- | --- | --- |
 | After a misreading, further faults that need no assent from the sender get wrong bytes delivered. One such is a split that parts two of five computers from the sender. | wrong answer | **Open.** `misread.py` gets 2 of 346. The design of assents, which is not merged, got 6 of 3,350 at first. It cured two, and in the other four an outage drives the sender's stock adapter bus-off. |
-| A gateway that is still catching up after a long pause, on stock adapters, leaves the run's last two readings undelivered and untold (seed 8000819). | silent loss at a run's end | **Open,** and not traced. Kestrel's checker reports it. The outside one does not, since it gives a gap a second. |
+| A gateway that is still catching up after a long pause, on stock adapters, leaves the run's last two readings undelivered and untold (seed 8000819). | silent loss at a run's end | [Fixed since](gateway-reports.md#a-runs-end-overruns-and-slow-reports). Kestrel's checker reports it. The outside one does not, since it gives a gap a second. |
 | A cut between a command's CRC and its acknowledgement: the device acts, and the sender is told `dropped`. | wrong answer | Fixed |
 | A pool compared nothing, and passed, if a program wrote a file that its argument names. | false pass | Fixed |
 | A campaign never tried a program's first boot. | false pass | Fixed |

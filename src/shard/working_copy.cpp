@@ -10,6 +10,7 @@
 #include "provenance/provenance.hpp"
 #include "shard/ledger.hpp"
 #include "store/run_folder.hpp"
+#include "vehicle/text_file.hpp"
 
 namespace kestrel::shard {
 namespace {
@@ -26,7 +27,8 @@ constexpr std::uintmax_t kMostCopiedBytes = 8 << 20;
 constexpr const char* kTree = "kestrel-copy";
 constexpr const char* kList = "copies";  // it is there while the tree is whole
 constexpr const char* kKept = "kept";
-constexpr const char* kParent = "parent";  // among the changes, for ".."
+constexpr const char* kParent = "parent";             // among the changes, for ".."
+constexpr const char* kDeleted = ".kestrel-deleted";  // likewise: names, each ended by a zero byte
 
 bool links_blank_files = false;
 
@@ -55,6 +57,14 @@ bool may_hold_state(const fs::path& folder) {
 void gather_changes(const fs::path& root, const Json& list) {
   const fs::path top = root / list.at("top").get<std::string>();
   const Json& copies = list.at("copies");
+  std::string deleted;
+  for (const std::string name : list.at("names"))
+    deleted += exists(symlink_status(top / name)) ? "" : name + '\0';
+  // A call that was killed has moved files away since it wrote that.
+  if (!exists(root / kKept) && !deleted.empty()) {
+    create_directories(root / kKept);
+    vehicle::write_text(root / kKept / kDeleted, deleted);
+  }
   std::vector<fs::path> written;
   for (const fs::directory_entry& entry :
        fs::recursive_directory_iterator(root / kTree, fs::directory_options::skip_permission_denied)) {
@@ -81,7 +91,8 @@ WorkingCopy::WorkingCopy(fs::path root, const fs::path& earlier)
   if (is_directory(earlier)) restore_changes(earlier);
   // As CBOR, since a file's name need not be UTF-8.
   std::ofstream list(root_ / kList);
-  Json::to_cbor({{"top", path_.lexically_relative(root_).string()}, {"copies", copies_}}, list);
+  Json::to_cbor({{"top", path_.lexically_relative(root_).string()}, {"copies", copies_}, {"names", names_}},
+                list);
   if (!list.flush()) throw std::system_error(errno, std::generic_category(), root_);
 }
 
@@ -133,6 +144,7 @@ void WorkingCopy::copy_contents(const fs::path& top) {
       std::error_code gone;
       const bool is_link = entry.is_symlink(gone);
       if (is_link && is_link_into_one(entry)) continue;
+      names_.insert(entry.path().lexically_relative(top));
       if (!is_link && entry.is_directory(gone) && may_hold_state(entry)) {
         folders.push_back(entry);
       } else if (is_link || !copy_file_of(entry)) {
@@ -152,8 +164,13 @@ void WorkingCopy::link_surroundings(const fs::path& top) const {
 }
 
 void WorkingCopy::restore_changes(const fs::path& folder) {
+  std::ifstream deleted(folder / kDeleted);
+  // Only names of the copy itself, so that nothing is deleted through a link.
+  for (std::string name; std::getline(deleted, name, '\0');) {
+    if (names_.contains(name)) remove_all(path_ / name);
+  }
   for (const fs::directory_entry& file : fs::recursive_directory_iterator(folder)) {
-    if (!file.is_regular_file()) continue;
+    if (!file.is_regular_file() || file.path() == folder / kDeleted) continue;
     fs::path place = path_;
     bool above = true;
     for (const fs::path& step : file.path().lexically_relative(folder)) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 namespace kestrel::shard {
 
@@ -37,6 +38,7 @@ class WorkingCopy {
   std::filesystem::path root_;
   std::filesystem::path path_;
   std::map<std::string, std::int64_t> copies_;  // when each was written, by its path from `path_`
+  std::set<std::string> names_;                 // likewise: of all that it was given, links and folders too
 };
 
 }  // namespace kestrel::shard

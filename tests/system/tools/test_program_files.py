@@ -52,6 +52,24 @@ def test_each_vehicle_has_its_own_working_directory_through_resumes(here, heater
     assert not list(desk.glob("out/.*.working"))
 
 
+def test_what_a_vehicle_has_deleted_or_renamed_stays_so_through_resumes(here, heater, tmp_path):
+    look = """        boots = os.path.getsize(PATH)
+        assert [os.path.exists(name) for name in ("flag", "large", "inbox/a")] == [boots == 1] * 3
+        if boots == 1:
+            os.remove("flag"), os.remove("large"), os.rename("inbox", "done")
+        assert open("done/a").read() == "command"
+    """
+    heater(COUNT_BOOTS + look, "PATH = 'boots'")
+    (tmp_path / "inbox").mkdir()
+    given = {"flag": "", "large": "x" * (2 << 20), "inbox/a": "command"}
+    for name, text in given.items():
+        (tmp_path / name).write_text(text)
+    for more in [], ["--resume"], ["--resume"]:
+        here(*FLEET, *more)
+    assert (tmp_path / "out/vehicle-003/working-files/boots").read_text() == "xxx"
+    assert all((tmp_path / name).exists() for name in given)
+
+
 def test_a_resume_finds_what_the_programs_of_a_killed_vehicle_had_written(here, heater, tmp_path):
     once = tmp_path / "once"
     kill = f"""        self.node.set_timer(800 * kestrel.MS)
