@@ -23,7 +23,7 @@ from the match to the stop. Without those later lines, a wait for one stream and
 ## The link
 
 The record is up to 70 ms behind the bus, so the link takes each node's lines as its turn brings them, and the bus catches that node up at each visit. That changes no history.
-The link's commands are journalled together, with one sync a visit, and are not kept among the run's intrusions: at 100 a second those would take 2 GB a day.
+The link's commands are journalled in batches, and are not kept among the run's intrusions: at 100 a second those would take 2 GB a day.
 
 A machine that stalls bunches commands that the ground had spaced properly, and the sender would refuse them as over their rate. So the bus spaces them again, for a second at most.
 
@@ -61,5 +61,9 @@ The aim was 30 ms on a paced vehicle. One vehicle had 23.5 ms at 5 commands a se
 | `sim.step(0)`, which started `kestrel step`, and now asks the bus itself | 11.6 ms | 0.06 ms |
 | `wait_for`, for each message of the valve that it looks at | 16 ms | 5 ms |
 | A replay of 13,472 commands, which synced its journal for each, and now does so once | 11.5 s | 1.1 s |
+| 2,000 commands a second to one small paced vehicle: worst lag, in two runs each | 8.5 and 7.1 s | 80 and 120 ms |
+
+The last came from a sync at every visit, which took longer than the millisecond between visits. Now one sync covers all that is due in the next 15 ms, each at its own time, and the next waits for four times as long as that took.
+A first version counted that pause only on the wall clock, and a fast unpaced run flew to its end meanwhile. So it also ends after 10 ms of vehicle time.
 
 The link spends about 6 µs on a packet. UDP segmentation offload might lessen that, but needs runs of equal sizes, and a capture would show the packets joined. It was not built.

@@ -12,6 +12,13 @@ using ground::Verdict;
 
 // A command that would wait longer for its stream's rate is refused, since it would be stale.
 constexpr Nanos kLongestSpacing = std::chrono::seconds(1);
+// One sync covers the commands that are due this soon.
+constexpr Nanos kForesight = std::chrono::milliseconds(15);
+// After a sync the run goes on for so many times as long before the next, so that a flood cannot slow it
+// much.
+constexpr int kRunsPerSync = 4;
+// But no further than this, in vehicle time.
+constexpr Nanos kLongestPause = std::chrono::milliseconds(10);
 // For a link to read its last notes.
 constexpr std::chrono::milliseconds kLastPatience{500};
 
@@ -20,13 +27,16 @@ Nanos share_of(const vehicle::Stream& stream) { return gap_of(stream) / stream.b
 
 }  // namespace
 
-void GroundPort::visit() {
+void GroundPort::visit(bool held) {
   while (auto client = acceptor_.next(link::Role::ground, link::Role::ground)) greet(std::move(*client));
   if (!tapping_) return;
   std::erase_if(links_, [](const auto& link) { return !link->watch; });
   if (simulation_.under_way()) {
     for (Command& command : std::exchange(heard_, {})) queue(std::move(command));
-    send(take_due());
+    if (held || simulation_.vehicle_time() >= synced_at_ + kLongestPause ||
+        link::WallClock::now() >= next_sync_)
+      send(take_due());
+    refuse_the_unsent();
     // A node's turns are put off for as long as the wire does not need them.
     NodeSet nodes = 0;
     for (const auto& link : links_) nodes |= only(link->node);
@@ -94,41 +104,50 @@ void GroundPort::queue(Command command) {
 std::vector<GroundPort::Command> GroundPort::take_due() {
   std::vector<Command> commands;
   const Nanos now = simulation_.vehicle_time();
-  const bool over = simulation_.elapsed() >= simulation_.duration();
   for (auto& [stream, lane] : lanes_) {
-    for (; !lane.waiting.empty() && (over || due(stream, lane) <= now); lane.waiting.pop_front()) {
+    for (; !lane.waiting.empty() && due(stream, lane) <= now + kForesight; lane.waiting.pop_front()) {
       Command& command = lane.waiting.front();
-      if (over || !contains(simulation_.engine().running(), stream_of(stream).sender)) {
-        answer(command, {Verdict::refused, over ? Reason::no_run : Reason::sender_down});
+      command.at = std::max(due(stream, lane), now);
+      if (is_over(command.at) || !contains(simulation_.engine().running(), stream_of(stream).sender)) {
+        refuse(command);
       } else if (!command.from.expired()) {
-        lane.free_at = std::max(lane.free_at, now) + share_of(stream_of(stream));
+        lane.free_at = std::max(lane.free_at, command.at) + share_of(stream_of(stream));
         commands.push_back(std::move(command));
       }
     }
   }
   // Those of one instant keep the order in which they came.
-  std::ranges::stable_sort(commands, {}, &Command::number);
+  std::ranges::stable_sort(commands, {}, [](const Command& one) { return std::pair(one.at, one.number); });
   return commands;
 }
 
-// They are journalled together, and are not among the run's intrusions, which would grow without end.
+// They are not among the run's intrusions, which would grow without end.
 void GroundPort::send(std::vector<Command> commands) {
   if (commands.empty()) return;
-  std::vector<Intrusion> sends(commands.size());
-  for (std::size_t index = 0; Intrusion & one : sends) {
-    one.fault.kind = vehicle::FaultKind::send;
-    one.fault.at = simulation_.elapsed();
-    one.fault.stream = commands[index].stream;
-    one.fault.data = std::move(commands[index++].data);
+  std::vector<Intrusion> sends;
+  for (Command& command : commands) {
+    vehicle::Fault& fault = sends.emplace_back().fault;
+    fault.kind = vehicle::FaultKind::send;
+    fault.at = elapsed_at(command.at);
+    fault.stream = command.stream;
+    fault.data = command.data;
+    planned_.emplace(command.at, std::move(command));
   }
+  const link::WallClock::time_point began = link::WallClock::now();
   journalist_(sends);
-  for (std::size_t index = 0; Intrusion & one : sends) {
-    one.fault.at = {};
-    sending_ = std::move(commands[index++]);
-    simulation_.inject(one.fault);
-    if (const auto unsent = std::exchange(sending_, {}))
-      answer(*unsent, {Verdict::refused, Reason::sender_down});
-  }
+  const link::WallClock::time_point synced = link::WallClock::now();
+  next_sync_ = synced + kRunsPerSync * (synced - began);
+  synced_at_ = simulation_.vehicle_time();
+  for (const Intrusion& one : sends) simulation_.foresee(one);
+}
+
+void GroundPort::refuse(const Command& command) {
+  answer(command, {Verdict::refused, is_over(command.at) ? Reason::no_run : Reason::sender_down});
+}
+
+void GroundPort::refuse_the_unsent() {
+  while (!planned_.empty() && planned_.begin()->first <= simulation_.vehicle_time())
+    refuse(planned_.extract(planned_.begin()).mapped());
 }
 
 // Only its sender would have been told.
@@ -159,17 +178,27 @@ void GroundPort::on_lines(const node::Reply& lines) {
                                        bytes);
                      });
   }
-  if (sending_ || !open_.empty())
+  if (!planned_.empty() || !open_.empty())
     std::ranges::for_each(lines.events, std::bind_front(&GroundPort::on_event, this));
+}
+
+// A scenario may send on the same stream at the same instant.
+void GroundPort::on_submit(const record::Event& submit) {
+  const auto [first, end] = planned_.equal_range(submit.at);
+  const auto found = std::find_if(first, end, [&](const auto& one) {
+    record::Event own;
+    record::set_payload(own, one.second.data);
+    return one.second.stream == submit.stream && own.data == submit.data;
+  });
+  if (found != end)
+    open_.emplace(Message{submit.stream, submit.life, submit.n}, std::move(planned_.extract(found).mapped()));
 }
 
 void GroundPort::on_event(const record::Event& event) {
   using enum record::EventKind;
-  const Message message{event.stream, event.life, event.n};
-  if (event.kind == submit && sending_ && sending_->stream == event.stream)
-    open_.emplace(message, *std::exchange(sending_, {}));
-  if (event.kind == submit || event.kind == excluded) return;
-  const auto open = open_.extract(message);
+  if (event.kind == submit) return on_submit(event);
+  if (event.kind == excluded) return;
+  const auto open = open_.extract({event.stream, event.life, event.n});
   if (!open) return;
   ground::Outcome outcome{Verdict::unknown};
   if (event.kind == accept) outcome = {Verdict::accepted, Reason::none, event.late};

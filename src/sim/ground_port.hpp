@@ -20,8 +20,8 @@ class GroundPort final : LineTap {
              Journalist journalist)
       : acceptor_(acceptor), simulation_(simulation), setup_(setup), journalist_(std::move(journalist)) {}
 
-  // After the acceptor has attended. Once the run is under way, it sends the commands that are due.
-  void visit();
+  // After the acceptor has attended. Once the run is under way, it sends the commands that are soon due.
+  void visit(bool held = false);
   // Once the run is over.
   void finish();
 
@@ -39,6 +39,7 @@ class GroundPort final : LineTap {
     std::uint32_t number = 0;
     StreamId stream = 0;
     std::vector<std::uint8_t> data{};
+    Nanos at{};  // once it is planned
   };
   // Commands that the machine's pace has bunched are spaced out again, so that the sender need not refuse
   // them.
@@ -55,10 +56,18 @@ class GroundPort final : LineTap {
   [[nodiscard]] Nanos due(StreamId stream, const Lane& lane) const;
   std::vector<Command> take_due();
   void send(std::vector<Command> commands);
+  void refuse(const Command& command);
+  void refuse_the_unsent();
   void give_up_on_the_dead();
   void on_lines(const node::Reply& lines) override;
+  void on_submit(const record::Event& submit);
   void on_event(const record::Event& event);
   void answer(const Command& command, ground::Outcome outcome, std::optional<ground::Stamp> stamp = {});
+  // As a scenario counts that vehicle time.
+  [[nodiscard]] Nanos elapsed_at(Nanos time) const {
+    return time - simulation_.vehicle_time() + simulation_.elapsed();
+  }
+  [[nodiscard]] bool is_over(Nanos time) const { return elapsed_at(time) >= simulation_.duration(); }
   [[nodiscard]] const vehicle::Stream& stream_of(StreamId id) const { return setup_.vehicle.streams[id]; }
 
   link::Acceptor& acceptor_;
@@ -69,7 +78,9 @@ class GroundPort final : LineTap {
   bool tapping_ = false;
   std::vector<Command> heard_;  // since the last visit
   std::map<StreamId, Lane> lanes_;
-  std::optional<Command> sending_;  // until its submit is seen
+  std::multimap<Nanos, Command> planned_;  // by time, until their submits are seen
+  link::WallClock::time_point next_sync_;
+  Nanos synced_at_ = kLongAgo;
   std::map<Message, Command> open_;
 };
 

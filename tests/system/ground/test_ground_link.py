@@ -185,6 +185,39 @@ def test_a_bunch_is_spaced_to_the_rate_for_a_second_at_most(kestrel, history_of,
     kestrel("diff", out, out.with_name("third"))
 
 
+def test_a_command_that_is_journalled_ahead_can_still_miss_its_sender(
+    kestrel, history_of, start, ground, out
+):
+    run, link = start(0.4, stop_at=0.05)
+    ground.send(command(101, 0, b""))
+    await_journal(out, 1)
+    kestrel("step", out, 0.01)
+    # Both strike at 70 ms, the command as the stream's rate allows.
+    kestrel("inject", out, "crash", "node=radio", "at_ms=10", "restart_after_ms=1")
+    ground.send(command(101, 1, b""))
+    await_journal(out, 2)
+    kestrel("step", out, "--to", 0.3)
+    ground.send(command(101, 2, b""))
+    await_journal(out, 3)
+    kestrel("step", out, 0.01)
+    ground.send(command(101, 3, b""))
+    await_journal(out, 4)
+    kestrel("inject", out, "pause", "node=radio", "at_ms=9", "for_ms=2")
+    kestrel("continue", out)
+    run.wait()
+    link.wait()
+    ground.finish()
+    assert [results(ground)[101, count] for count in (1, 2, 3)] == [
+        ("unknown", "sender_down"),
+        ("accepted", None),
+        ("refused", "sender_down"),
+    ]
+    submits = history_of(out, "--event", "submit", "--stream", "ping")
+    assert [line["t"] for line in submits] == [50_000, 70_000, 300_000]
+    kestrel("replay", out, "--out", out.with_name("again"))
+    kestrel("diff", out, out.with_name("again"))
+
+
 def test_a_killed_bus_leaves_unknowns_and_its_resume_replays(kestrel, start, ground, out, tmp_path):
     run, link = start(5, stop_at=0.1)
     ground.send(command(101, 0, b""))

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import textwrap
 
 import pytest
@@ -146,6 +147,29 @@ def test_it_goes_on_without_a_dead_vehicle_and_resumes_together(kestrel, binary,
     assert len(restarts) == 1
     kestrel("replay", out / "vehicle-003", "--out", tmp_path / "again")
     kestrel("diff", out / "vehicle-003", tmp_path / "again")
+
+
+def test_the_examples_ground_program_opens_every_valve(root, binary, environment, out, tmp_path):
+    example = root / "examples/ground"
+    with Ground(2) as ports:
+        pass
+    words = [
+        "fleet",
+        example / "vehicle.toml",
+        "--vehicles",
+        2,
+        "--lockstep",
+        10,
+        "--realtime",
+        "--duration",
+        1000,
+    ]
+    with Running(binary, [*words, "--out", out], out, tmp_path / "log", environment, cwd=tmp_path) as fleet:
+        with ports.link(binary, out):
+            station = [example / "station.py", str(ports.commands), str(ports.telemetry), "2"]
+            said = subprocess.run(station, capture_output=True, text=True, timeout=120, check=True).stdout
+        fleet.interrupt()
+    assert said.count("was accepted") == said.count("the valve is open") == 2
 
 
 @pytest.mark.parametrize("options", [[0], ["nan"], [5, "--at-once", 2], [5, "--shard", "1/2"], [5, "--pool"]])

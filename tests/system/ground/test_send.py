@@ -7,6 +7,7 @@ import textwrap
 
 import pytest
 from ground_vehicles import LONG, write_vehicle
+from pooled_fleets import Fleet
 from running import Running, eventually
 from runs import json_lines, summary_of
 
@@ -157,6 +158,20 @@ def test_fleets_and_campaigns_keep_a_scenarios_sends(fly, history_of, tmp_path):
     fly(vehicle, repeated, "--seeds", 4, "--jobs", 1, command="campaign", out="campaign")
     summary = summary_of(tmp_path / "campaign")
     assert summary["faults"]["send"] == 4 and "ping" in str(summary)
+
+
+def test_a_pooled_fleet_takes_a_send_but_no_link(make_pool, history_of):
+    pool = make_pool()
+    pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1)
+    fleet.await_roll(lambda vehicle: vehicle["time_s"] > 1)
+    fleet.inject(1, "send", "stream=level", "data=deadbeef")
+    refusal = pool.kestrel("link", fleet.out, "--as", "a", "--commands", 0, "--telemetry", "127.0.0.1:9")
+    assert refusal.returncode == 2 and "on this machine" in refusal.stderr
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    submits = history_of(fleet.out / "vehicle-001", "--event", "submit")
+    assert [line["data"] for line in submits].count("deadbeef") == 1
 
 
 def test_the_adversary_sends_on_a_ground_stream(kestrel, example, tmp_path):
