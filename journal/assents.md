@@ -101,13 +101,38 @@ These stored runs now fail by chance. The counts are failures on seeds 1 to 30, 
 | `stalled-leaders` | 0, 1 | Likewise |
 | `swaps-last-holder-flaps` | 0, 2 | A rejoin takes 202 ms. |
 | `stale-commit-spoils-a-hold-back` | 0, 1 | A removal takes 24 ms. |
+| The campaign's seed 124, on 40 seeds | 13, 15 | A rejoin after a restart of the group takes 337 ms at 125 kbit/s. |
 
 **One cost is real.** On `loop-rates`, urgent messages wait to share a round, and keep no time for a dispute. With a guarded babbler that repeats objections for 1.5 s, 5 of 20 runs have a late or flagged message, for 1.
 To heed every objection gave 11 of 20. To vouch 0.55 ms sooner after an objection gave 27 of 60, since the further rounds drew further disputes.
+To finish a set of assents before any round gave 8 of 60, for 12, but one message then took 3.2 ms, so that is left out. The assents also take so much of the bus that a bulk message can be late.
+
+**So is one with slow software.** With `reaction_us = 50` on `six-nodes`, 6 of 8 runs of 230 exclusions had a late or flagged message, for none. Two rounds' proofs came one after the other. Letting the first proof serve both gives 4 of 8.
+
+## Stricter probes
+
+The probes now aim ten kinds of fault at the round and at the objection too, and a sender's fault excuses nothing once its veto has reached the reader.
+
+| finding | cure |
+| --- | --- |
+| A sender with two failed frames sent no complete veto. | It sends one without them, whose seal says so. That binds a reader with no more frames than it counts. |
+| One flip left an objection unacknowledged, and its senders took it back. | Only computers give way, and only at the second failure. |
+| One lost objection gave two errors, which used up the k that prolong the wait. | Errors within 20 bits count once. |
+| A sender missed one vouch, and so never knew that it was outvoted. | On stock adapters, a filler from the other log tells it. Elsewhere the extra vetoes made 8 of those 8 runs late, so the case stays. |
+
+Of 52,700 fresh cases from seed 40000, on all seven kinds of hardware, 1,744 got wrong bytes delivered with the sender silenced, 433 with the objection missed, and 488 with it jammed. The first study closes those only by the sender's assent.
+**Another 18 were delivered, which is a miss.** The commonest is a majority that is split from the sender's side, and has missed so many frames that the veto proves nothing.
+
+An outage that drives a stock sender bus-off is a silenced sender: readers hear what they would if it had sent those bytes and then failed. So only its assent closes that.
+
+## The adversary
+
+`adversary --faults all --one-bus-out --climbs 64 --steps 1500`. With seed 8811 the median was 1.81 ms, and five climbs passed 2 ms: 2.01, 2.05, 2.17, 3.94 and 18.6.
+In the last, one unacknowledged attempt made a computer believe a single differing vouch, although two others had matched its log. It stood, which forced a carry. It now ignores that vouch if its log has a majority, and that input takes 1.3 ms.
 
 ## Left
 
-- On stock adapters an outage can drive the sender bus-off. A longer wait after an error cured none of four such runs.
-- A sender with two failed frames sends no complete veto.
-- The probes excuse any fault of the sender that begins before the delivery, and aim only cuts at the objection itself.
+- The 18 cases above. `KESTREL_FIRST_PROBE=40000 KESTREL_PROBES=300` plays them.
+- With up to three computers, a burst in the objection outlasts the wait. A computer's frame of high rank after each error would end that wait without a timer.
+- A vehicle at 2.4% load has no proof of a 10 ms deadline in the whole bound. Of its 26.9 ms, a carry takes 12.5 and the wait for vetoes 4.3. Under `crashes` it takes 4.3 ms.
 - Babblers that fork their own log, short pauses of every computer, and floods of life-signs still make attitude late.

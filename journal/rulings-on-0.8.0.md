@@ -46,18 +46,18 @@ The author's list of changed tests matches the diff.
 ## The veto
 
 [The rule](assents.md) that only the assents of a majority end a dispute was merged after this reading. The reader looked in it for a dispute that never ends, and for wrong bytes after one misreading and one more fault.
-The table is about that rule and its tests. Its second row holds for the released core too.
+The table is about that rule and its tests.
 
-**The released probes excuse too much.** `is_known_to_fail` passes every wrong delivery after five kinds of second fault: a minority's split, an outage, a reader's bus-off, a reader's early cut and a babble.
-None of those needs the sender's assent. They are open faults of the product, as [the manual](../docs/corruption.md) says, and a probe that passes does not show that they are gone.
+**The probes from before that rule excused too much.** `is_known_to_fail` passed every wrong delivery after five kinds of second fault: a minority's split, an outage, a reader's bus-off, a reader's early cut and a babble.
+None of those needs the sender's assent, and those excuses are gone.
 
 | finding | ruling | now |
 | --- | --- | --- |
 | An 80 µs split let each computer's assent pass on one side only. None was sent again, so nothing was delivered for 390 ms and the group restarted. 0.7.0 passed. | Refused. | Cured: a computer assents again after a later round. All 24 aimed splits pass, of which 4 had failed. |
 | With up to three computers or slow software, one flip in the objection gets wrong bytes delivered, as in 0.7.0. The objection is sent again at once, but the readers' timer has run out. | Refused. A timer decides, and the cure needs no sender's assent: an error could start the wait again. | Cured, for up to k errors in a row |
 | The probes excused a run in which no objection was sent in time. | Refused. | With the new rule they excuse only a reader that was cut off while one passed. |
-| The probes excuse any earlier fault of the sender, even if its veto then reached the reader. | Refused. | **Open** |
-| The probes aim nothing but a reader's cut at the objection or before it. | A gap, which hid the second row. | **Open.** With four or more computers, 186 such runs delivered nothing wrong. |
+| The probes excuse any earlier fault of the sender, even if its veto then reached the reader. | Refused. | Cured |
+| The probes aim nothing but a reader's cut at the objection or before it. | A gap, which hid the second row. | Ten kinds of fault are now aimed at both. A jammed objection is counted apart. |
 | The mended split's sweep skips a frame that is read as one of a computer that has stood. 2 of 208 were delivered without that. | Refused. That computer is alive, so this should be an expected failure. | **Open** |
 | The brief split through the middle asks for an exclusion in over 40 of 60 runs, and not in each. | As strict. The old test stopped at its first breach, and 11 runs part no logs on 0.7.0 either. | |
 | A mutant of the waiver's wait is deleted, three are re-aimed and four are new. | As strict by reading. They were not run. | |
@@ -69,7 +69,8 @@ None of those needs the sender's assent. They are open faults of the product, as
 | `tests/known_failures.toml` | Three lines are removed, one of them perhaps cured by chance. No figure has risen, and no seed has changed. |
 | `swaps-new-disk-flaps-slowly` is `over_ceiling`: an absence of 317 ms, for 283 | **A raised ceiling.** It is the price of kept data, for which the mark exists. Its 36 refusals are gone. |
 | `swaps-beside-full-disks-and-a-power-cycle` was to be `over_ceiling`: an accept after 253.2 ms, for 251.5 | Refused, since that kept no data. The mark is gone. Variants gave 247 to 262 ms, so it may be under its ceiling by chance. |
-| The refill's unit tests follow `Alarm`, and unfinished pages and a holder's crash are aimed by frames and not by time | As strict. The new sender still has under 16 ms. |
+| The refill's unit tests follow `Alarm`, and unfinished pages are aimed by frames and not by time | As strict. |
+| A holder's crash is aimed by frames and not by time | **Refused.** The old input, a crash at 429.18 ms, has a new sender only after 16.4 ms. It is back beside the new one, as an expected failure. |
 | A campaign fails for a trigger that never fires only if that is so in every run | New, and so no gentler. The verdict counts such runs. A single `run` fails, as promised. |
 | Swaps through one slow mailbox are a new expected failure | It stands, with its arithmetic. |
 | The checkers, the adversary and the proof's watch ignore faults of the cross-link | Granted: those never leave the bound, and excuse nothing. The link's refill time is a further check. |

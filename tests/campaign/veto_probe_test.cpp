@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "aims.hpp"
+#include "protocol/core/codec/control.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -50,6 +51,7 @@ struct Dispute {
   record::Attempt sent;
   NodeSet readers = 0;
   NodeSet witnesses = 0;  // its sender, and the node whose frame it is taken for
+  Nanos objects_at{};
   Nanos objected_at{};
   Nanos vetoed_at{};
 };
@@ -72,6 +74,7 @@ std::optional<Dispute> draw_dispute(const sim::Job& clean, const Aims& aims, Ran
   // A record does not say whether an FD frame has passed its checks, but only then does a veto end the era.
   const bool kept = run.garbled || run.verdict.tally.group_restarts != 0;
   if (!kept || objections.empty() || vetoes.empty()) return std::nullopt;
+  dispute.objects_at = objections.front().start;
   dispute.objected_at = objections.front().end;
   dispute.vetoed_at = vetoes.back().end;
   return dispute.vetoed_at > dispute.objected_at ? std::optional(dispute) : std::nullopt;
@@ -99,17 +102,26 @@ constexpr auto kSecondNames = std::to_array<std::string_view>(
      "reader_pause", "reader_crash", "reader_bus_off", "minority_split", "majority_split", "sender_cut",
      "sender_pause", "sender_crash"});
 
+// When the second fault begins: in the round of the misread frame, in the objection itself, or after that.
+enum class Stage : std::uint8_t { vetoes, round, objection };
+constexpr auto kStageNames = std::to_array<std::string_view>({"vetoes", "round", "objection"});
+
 // Nothing, if the vehicle has no such nodes.
-std::optional<vehicle::Fault> draw_fault(Second second, const Dispute& dispute, Random& random) {
+std::optional<vehicle::Fault> draw_fault(Second second, Stage stage, const Dispute& dispute, Random& random) {
   const vehicle::Vehicle& vehicle = dispute.job.vehicle;
   const NodeSet computers = vehicle.computers();
   const NodeSet bystanders = vehicle.all_nodes() & ~dispute.witnesses;
   const NodeSet readers = computers & bystanders & dispute.readers;
   const int minority = (std::popcount(computers) - 1) / 2;
-  if (readers == 0) return std::nullopt;
+  if (readers == 0 || (stage != Stage::vetoes && dispute.objects_at < dispute.sent.end)) return std::nullopt;
   vehicle::Fault fault;
   fault.at = random.between(second == Second::reader_cut_early ? dispute.sent.end : dispute.objected_at,
                             dispute.vetoed_at);
+  // A fault that strikes a frame takes the next to begin.
+  const bool strikes_frame = second <= Second::last_bit;
+  if (stage == Stage::round) fault.at = random.between(dispute.sent.end, dispute.objects_at);
+  if (stage == Stage::objection)
+    fault.at = strikes_frame ? dispute.objects_at : random.between(dispute.objects_at, dispute.objected_at);
   fault.length = random.between(10, random.pick(std::array{100, 400, 3000, 30'000})) * vehicle.bit_time();
   const auto strike = [&](FaultKind kind, NodeSet nodes) {
     fault.kind = kind;
@@ -173,12 +185,12 @@ std::optional<vehicle::Fault> draw_fault(Second second, const Dispute& dispute, 
       strike(FaultKind::crash, dispute.witnesses);
       break;
   }
-  if (second <= Second::last_bit || fault.kind == FaultKind::crash) fault.length.reset();
+  if (strikes_frame || fault.kind == FaultKind::crash) fault.length.reset();
   return fault;
 }
 
-// What became of a misreading. docs/corruption.md says what it would cost to prevent the two in the middle.
-enum class Outcome : std::uint8_t { stopped, sender_silenced, objection_missed, delivered };
+// What became of a misreading. docs/corruption.md says what it would cost to prevent those in the middle.
+enum class Outcome : std::uint8_t { stopped, sender_silenced, objection_missed, objection_lost, delivered };
 
 // Judges by the record of the run alone, and not by what the probe meant to do.
 class Judge : public record::Observer {
@@ -188,6 +200,11 @@ class Judge : public record::Observer {
   void on_fault(const record::Fault& fault) override { faults_.push_back(fault); }
   void on_event(const record::Event& event) override {
     if (event.kind == record::EventKind::submit) submitted_.emplace(event.stream, event.data);
+    // An outage that a member cannot outlast has cut it off.
+    if (event.kind == record::EventKind::excluded &&
+        std::ranges::any_of(
+            faults_, [&](const record::Fault& one) { return is_outage(one) && event.at <= one.until; }))
+      faults_.push_back({.at = event.at, .until = event.at, .kind = FaultKind::pause, .node = event.node});
   }
   void on_delivery(const record::Delivery& delivery) override {
     for (const record::HistoryEntry& entry : delivery.entries) {
@@ -206,38 +223,73 @@ class Judge : public record::Observer {
 
  private:
   [[nodiscard]] Outcome outcome_at(NodeId reader, Nanos at) const {
-    if (std::ranges::any_of(faults_, [&](const record::Fault& one) { return one.at <= at && silences(one); }))
-      return Outcome::sender_silenced;
-    const bool heard =
-        std::ranges::any_of(frames_of_kind(run_, "objection"), [&](const record::Attempt& one) {
-          return one.start > dispute_.sent.start && one.end <= at && one.accepted && !is_cut_off(reader, one);
-        });
-    const bool missed =
-        std::ranges::any_of(frames_of_kind(run_, "objection"), [&](const record::Attempt& one) {
-          return one.start > dispute_.sent.start && is_cut_off(reader, one);
-        });
-    return missed && !heard ? Outcome::objection_missed : Outcome::delivered;
-  }
-
-  // A witness has stopped, or has no majority of the computers beside it.
-  [[nodiscard]] bool silences(const record::Fault& fault) const {
-    const NodeSet computers = dispute_.job.vehicle.computers();
-    if (fault.kind == FaultKind::split) {
-      return std::ranges::any_of(std::array{fault.side, ~fault.side}, [&](NodeSet side) {
-        return (side & dispute_.witnesses) != 0 &&
-               2 * std::popcount(side & computers) <= std::popcount(computers);
-      });
+    for (const record::Fault& fault : faults_) {
+      if (fault.at <= at && (silenced_by(fault) & ~vetoers_heard(reader, fault, at)) != 0)
+        return Outcome::sender_silenced;
     }
-    const bool stops = fault.kind == FaultKind::crash || fault.kind == FaultKind::pause ||
-                       fault.kind == FaultKind::link_down || fault.kind == FaultKind::driven_off;
-    return stops && contains(dispute_.witnesses, fault.node);
+    bool missed = false;
+    for (const record::Attempt& one : frames_of_kind(run_, "objection")) {
+      if (one.start <= dispute_.sent.start) continue;
+      if (one.end <= at && reaches(one, reader)) return Outcome::delivered;
+      missed |= is_cut_off(reader, one);
+    }
+    if (missed) return Outcome::objection_missed;
+    const bool jammed = std::ranges::any_of(faults_, [&](const record::Fault& one) {
+      const vehicle::Vehicle& vehicle = dispute_.job.vehicle;
+      return one.at <= at &&
+             (is_outage(one) || (one.kind == FaultKind::babble && !vehicle.hardware.guardian) ||
+              (one.kind == FaultKind::burst && one.frames > vehicle.bound.omissions));
+    });
+    return jammed ? Outcome::objection_lost : Outcome::delivered;
   }
 
+  // Some vehicles have one dead bus throughout.
+  [[nodiscard]] bool is_outage(const record::Fault& fault) const {
+    return fault.kind == FaultKind::bus_down && fault.at >= dispute_.sent.start;
+  }
+
+  // The witnesses that have stopped, or have no majority of the computers beside them.
+  [[nodiscard]] NodeSet silenced_by(const record::Fault& fault) const {
+    const NodeSet computers = dispute_.job.vehicle.computers();
+    NodeSet nodes = 0;
+    if (fault.kind == FaultKind::split) {
+      for (const NodeSet side : {fault.side, ~fault.side})
+        nodes |= 2 * std::popcount(side & computers) <= std::popcount(computers) ? side : 0;
+    } else if (fault.kind == FaultKind::crash || fault.kind == FaultKind::pause ||
+               fault.kind == FaultKind::link_down || fault.kind == FaultKind::driven_off) {
+      nodes = only(fault.node);
+    }
+    return nodes & dispute_.witnesses;
+  }
+
+  // Those that the fault has not kept from their say: by `at`, the reader has had a veto that was sent after
+  // the fault, or one that leaves nothing to add.
+  [[nodiscard]] NodeSet vetoers_heard(NodeId reader, const record::Fault& fault, Nanos at) const {
+    NodeSet nodes = 0;
+    for (const record::Attempt& one : frames_of_kind(run_, "veto")) {
+      if (one.start <= dispute_.sent.start || one.end > at || !reaches(one, reader)) continue;
+      const protocol::core::msg::Veto told = protocol::core::kVeto.value(one.frame);
+      if (one.start >= fault.until || (told.complete != 0 && told.frames <= 1)) nodes |= one.senders;
+    }
+    return nodes;
+  }
+
+  [[nodiscard]] bool reaches(const record::Attempt& frame, NodeId reader) const {
+    // A reader that is out of step after a cut leaves a stub in the record.
+    const bool is_whole = frame.end - frame.start >= can::unstuffed_bits(0) * dispute_.job.vehicle.bit_time();
+    return is_whole && frame.accepted && (reader == kNoNode || !contains(frame.missed, reader)) &&
+           !is_cut_off(reader, frame);
+  }
+
+  // From all the senders of that frame.
   [[nodiscard]] bool is_cut_off(NodeId reader, const record::Attempt& frame) const {
-    return std::ranges::any_of(faults_, [&](const record::Fault& fault) {
-      return fault.kind == FaultKind::link_down && fault.node == reader && fault.at < frame.end &&
-             fault.until > frame.start;
-    });
+    return reader != kNoNode && std::ranges::any_of(faults_, [&](const record::Fault& fault) {
+             if (fault.at >= frame.end || fault.until <= frame.start) return false;
+             if (fault.kind == FaultKind::split)
+               return (frame.senders & (contains(fault.side, reader) ? fault.side : ~fault.side)) == 0;
+             return (fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off) &&
+                    fault.node == reader;
+           });
   }
 
   const Dispute& dispute_;
@@ -260,10 +312,11 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
   constexpr int kDisputesOnAVehicle = 4;
   const char* rig = kRigNames[static_cast<int>(GetParam())];
   const int wanted = setting("KESTREL_PROBES", 40);
-  std::array<std::array<int, 4>, kSecondNames.size()> counts{};
+  std::map<std::string, std::array<int, 5>> counts;
   const int first = setting("KESTREL_FIRST_PROBE", 1);
   for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {
     Random random(seed);
+    Random for_early(-seed);
     const sim::Job clean = job_on(GetParam(), seed, random);
     const Aims aims(clean, 3000 * clean.vehicle.bit_time());
     for (int tries = 0, here = 0; tries < 60 && here < kDisputesOnAVehicle; ++tries) {
@@ -272,25 +325,37 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
       ++here;
       ++disputes;
       for (std::size_t kind = 0; kind < kSecondNames.size(); ++kind) {
-        const auto fault = draw_fault(static_cast<Second>(kind), *dispute, random);
-        if (!fault) continue;
-        sim::Job job = dispute->job;
-        job.scenario.faults.push_back(*fault);
-        job.scenario.duration += fault->length.value_or(0ns);
-        const Outcome outcome = Judge(*dispute, job).outcome();
-        ++counts[kind][static_cast<int>(outcome)];
-        if (outcome != Outcome::delivered) continue;
-        const std::string name = fmt::format("{}-{}-{}-{}", rig, kSecondNames[kind], seed, here);
-        ADD_FAILURE() << name << " delivered wrong bytes";
-        keep(job, name);
+        const auto second = static_cast<Second>(kind);
+        for (const Stage stage : {Stage::vetoes, disputes % 2 == 0 ? Stage::round : Stage::objection}) {
+          if (stage != Stage::vetoes &&
+              (second == Second::reader_cut_early || second > Second::minority_split))
+            continue;
+          const auto fault = draw_fault(second, stage, *dispute, stage == Stage::vetoes ? random : for_early);
+          if (!fault) continue;
+          sim::Job job = dispute->job;
+          job.scenario.faults.push_back(*fault);
+          job.scenario.duration += fault->length.value_or(0ns);
+          const Outcome outcome = Judge(*dispute, job).outcome();
+          const std::string probe =
+              fmt::format("{}-{}-in-{}", rig, kSecondNames[kind], kStageNames[static_cast<int>(stage)]);
+          ++counts[probe][static_cast<int>(outcome)];
+          if (outcome != Outcome::delivered) continue;
+          const std::string name = fmt::format("{}-{}-{}", probe, seed, here);
+          ADD_FAILURE() << name << " delivered wrong bytes";
+          keep(job, name);
+        }
       }
     }
   }
-  for (std::size_t kind = 0; kind < kSecondNames.size(); ++kind) {
-    const auto [stopped, silenced, missed, delivered] = counts[kind];
-    fmt::print("{} {}: {} stopped, {} with the sender silenced, {} with the objection missed, {} delivered\n",
-               rig, kSecondNames[kind], stopped, silenced, missed, delivered);
-    EXPECT_GT(stopped + silenced + missed + delivered, wanted / 5) << kSecondNames[kind];
+  EXPECT_EQ(counts.size(), kSecondNames.size() + 2 * static_cast<std::size_t>(Second::minority_split));
+  for (const auto& [probe, count] : counts) {
+    const auto [stopped, silenced, missed, lost, delivered] = count;
+    fmt::print(
+        "{}: {} stopped, {} with the sender silenced, {} with the objection missed, {} with it lost, {} "
+        "delivered\n",
+        probe, stopped, silenced, missed, lost, delivered);
+    EXPECT_GT(stopped + silenced + missed + lost + delivered, wanted / (probe.ends_with("vetoes") ? 5 : 10))
+        << probe;
   }
 }
 

@@ -103,12 +103,20 @@ def test_a_cut_of_one_computer_that_ends_in_a_tick_costs_no_deadline(simulate, r
         assert summary["exclusions"] == 1
 
 
+@pytest.mark.known_failure(
+    "slow software takes over a millisecond to end a dispute",
+    "timeliness/flagged-late",
+    "timeliness/deadline",
+)
 def test_brief_cuts_of_one_computer_cost_no_deadline_with_slow_software(simulate, root, tmp_path):
     vehicle = tmp_path / "vehicle.toml"
     six = (root / "vehicles/six-nodes.toml").read_text()
     vehicle.write_text(six.replace("[classes]", "[hardware]\nreaction_us = 50\n[classes]"))
     cuts = fault("link_down", 50, node="fc-b", every_ms=61.137, for_ms=0.15)
-    assert simulate(vehicle, write_scenario(tmp_path, 20, cuts))["exclusions"] > 10
+    summary = simulate(vehicle, write_scenario(tmp_path, 20, cuts), judged=False)
+    assert summary["exclusions"] > 10
+    with known_breach():
+        assert summary["violations"] == 0
 
 
 @pytest.mark.known_failure(

@@ -59,6 +59,10 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
   allow_for_stuck_adapters(event.at);
   if (!is_slow || event.at - longest < fair_from_) return;
   if (event.at - longest < second_by_ && veto_.awaits_second(chain_.length())) return;
+  // The first proof also serves a later round, if any veto against that has had time too.
+  if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.is_stock() &&
+      event.at - longest >= dispute_.waited().confirmed_at + time_to_load())
+    length_ = std::max(length_, dispute_.awaited());
   // A stock adapter's timestamps show too little.
   const bool is_unbroken = !plan.is_prompt() && !plan.is_stock() && broken_at_ <= confirmed_at_;
   if ((proofs_ += is_unbroken ? kProofs : 1) >= kProofs) return;
