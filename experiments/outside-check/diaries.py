@@ -103,7 +103,7 @@ class Client:
                 self.breach("leaving/callback-after-left", word)
             if word not in handlers:
                 handlers[word] = getattr(self, "on_" + word.replace("-", "_"))
-            handlers[word](int(now), *values)
+            handlers[word](int(now) - clients.vehicle.age_ns, *values)
 
     def breach(self, check: str, text: str) -> None:
         self.all.findings.breach(check, f"{self.who} near {self.clock // 1000} us: {text}")

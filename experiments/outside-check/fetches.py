@@ -24,7 +24,17 @@ class Fetches:
             if fetch.kind == "replay":
                 self.owed.update(position for position, _ in fetch.entries if position < fetch.final_below)
 
+    def judge_retention(self) -> None:
+        for name, positions in self.by_stream.items():
+            last = max(self.owed.intersection(positions), default=None)
+            if name and last is not None:
+                self.findings.tested("retention")
+                if last not in self.clients.log:
+                    self.findings.breach("retention/last-dropped", f"no disk has {name} at {last}")
+
     def judge(self) -> None:
+        if self.vehicle.retention:
+            self.judge_retention()
         for fetch in self.clients.fetches:
             self.findings.tested("fetches")
             self.findings.counts[fetch.kind] += 1
@@ -56,12 +66,15 @@ class Fetches:
         if "" in answer or len(set(plain)) < len(plain):
             self.findings.breach("fetches/view-or-stream-twice", str(fetch))
         for name, stream in self.vehicle.streams.items():
-            if fetch.final_below < NEVER or stream.get("retired"):
+            if stream.get("retired"):
                 continue
             end = bisect_left(self.by_stream[name], fetch.next_position)
             earlier = (p for p in self.by_stream[name][max(0, end - 80) : end] if p in self.owed)
             due = max(fetch.own_accepts.get(name, -1), *earlier, -1)
-            if answer.get(name, -1) < due:
+            if answer.get(name, -1) < due and fetch.final_below < NEVER:
+                if self.vehicle.retention and fetch.same_era:
+                    self.findings.lead("retention/provisional-latest-lacks", f"{fetch}: {name} at {due}")
+            elif answer.get(name, -1) < due:
                 return self.findings.breach(
                     "fetches/not-latest", f"{fetch}: {name} {answer.get(name)} for {due}"
                 )

@@ -16,8 +16,16 @@ import times
 from fetches import Fetches
 from findings import Findings
 from ground import Station
-from record import Record, read_log
-from tables import Vehicle
+from record import Entry, Record, read_log
+from tables import Draw, Vehicle
+
+
+def judge_a_part(kestrel: Path, run: Path, log: dict[int, Entry], findings: Findings) -> None:
+    draw = Draw(len(log))
+    first, last = sorted(max(0, draw.choice([*log]) + draw.randint(-1, 1)) for _ in range(2))
+    part, complaint = read_log(kestrel, run, "--from-pos", str(first), "--to-pos", str(last))
+    if complaint or part != {position: entry for position, entry in log.items() if first <= position <= last}:
+        findings.breach("record/part-of-the-log", f"{first} to {last} gives {len(part)} entries. {complaint}")
 
 
 def judge(kestrel: Path, folder: Path, station: Station | None = None) -> Findings:
@@ -27,6 +35,8 @@ def judge(kestrel: Path, folder: Path, station: Station | None = None) -> Findin
     log, complaint = read_log(kestrel, run)
     if complaint:
         findings.breach("durability/log-fails", complaint)
+    elif log:
+        judge_a_part(kestrel, run, log, findings)
     record = Record(kestrel, run, vehicle, findings) if flown["whole_history"] else None
     clients = diaries.Clients(vehicle, log, log | (record.delivered if record else {}), findings)
     clients.judge(diaries.read(folder / "diaries"))

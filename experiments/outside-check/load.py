@@ -30,6 +30,8 @@ HERE = Path(__file__).resolve().parent
 SAME_IN_A_TWIN = "submitted accepted refused late violations max_latency_us group_restarts exclusions".split()
 # These do not repeat by their seeds.
 PACED_MIXES = ("signals", "resume", "ground")
+# Just before counts of 31, 32, 40 and 48 bits wrap, in units from nanoseconds to milliseconds, and the limit.
+AGES_S = (2, 4, 1099, 2147, 4294, 281_474, 1_099_511, 2_147_483, 4_294_967, 281_474_976, 946_000_000)
 
 
 def use_checkout(checkout: Path) -> Path:
@@ -56,6 +58,7 @@ class Trial:
         self.retired: list[Table] = []
         self.flown: Table = {"whole_history": True, "signalled": self.name in PACED_MIXES, "proved": False}
         self.flown |= {"awkward": False, "sends": []}
+        self.flown["age_s"] = self.draw.choice(AGES_S) if self.draw.chance(0.25) else 0
         shutil.rmtree(self.folder, ignore_errors=True)
         (self.folder / "diaries").mkdir(parents=True)
         self.file = self.draw_vehicle()
@@ -128,6 +131,7 @@ class Trial:
         """The command of one part of the run, and its duration."""
         vehicle, script = (self.folder / f"{name}{part or ''}.toml" for name in ("vehicle", "scenario"))
         faults = scenario(self.draw, Vehicle(self.file), self.mix, self.seed)
+        faults |= {"age_s": self.flown["age_s"]} if self.flown["age_s"] else {}
         vehicle.write_text(toml(self.file))
         if "state" in self.file and not self.flown.get("join_us"):
             analysis = subprocess.run(
@@ -190,7 +194,7 @@ class Trial:
         """The same run in another way must tell the programs the same."""
         folder = self.folder
         how = self.draw.one_of(["--keep", 1], ["--eager"], ["--every-bit"], ["--transport", "socket"], [], [])
-        cores = ["--cores", self.draw.one_of(1, 2, 4)] * bool(how)
+        cores = ["--cores", self.draw.one_of(1, 2, 4)] * bool(how and how[-1] != "socket")
         first = diaries.read((folder / "diaries").rename(folder / "first-diaries"))
         (folder / "diaries").mkdir()
         again = (
@@ -249,6 +253,7 @@ class Trial:
         features += ["link"] * bool(vehicle.link_mbit_s) + ["gateways"] * bool(vehicle.segments)
         features += ["sends"] * bool(self.flown["sends"])
         features += ["state"] * bool(vehicle.state)
+        features += ["age"] * bool(self.flown["age_s"])
         features += ["retention"] * vehicle.retention + ["unproved"] * (not self.flown["proved"])
         return {
             "seed": self.seed,

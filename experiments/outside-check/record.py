@@ -23,9 +23,9 @@ def entry_of(line: Table) -> Entry:
     return ("", tuple(line["members"])) if line["ev"] == "view" else (line["stream"], line["data"])
 
 
-def read_log(kestrel: Path, run: Path) -> tuple[dict[int, Entry], str]:
+def read_log(kestrel: Path, run: Path, *options: str) -> tuple[dict[int, Entry], str]:
     """The entries on the disks, and the command's complaint if it failed."""
-    result = subprocess.run([kestrel, "log", run], capture_output=True, text=True)
+    result = subprocess.run([kestrel, "log", run, *options], capture_output=True, text=True)
     log = {line["pos"]: entry_of(line) for line in map(json.loads, result.stdout.splitlines())}
     return log, result.stderr.strip()[:200] if result.returncode else ""
 

@@ -213,6 +213,20 @@ class Script:
             at = at * growth + (600 if self.vehicle.stock else 120)
         self.outlast_faults()
 
+    def slow_turns(self) -> None:
+        """Every disk is replaced, with time for its refill, and other faults come close to each swap."""
+        draw, computers = self.draw, self.vehicle.computers
+        at = draw.ms(400, 4000 if self.vehicle.streams["hot"]["bytes"] > 8 else 900)
+        for computer in draw.sample(computers, len(computers)):
+            disk = draw.one_of("empty", "empty", "old")
+            self.add("crash", at, node=computer, restart_after_ms=draw.one_of(1, 10, 200), disk=disk)
+            for _ in range(draw.one_of(0, 1, 3)):
+                kinds = "crash power_cycle majority pause link_down sync_fail disk_full"
+                soon = at + draw.ms(0, draw.one_of(20, 300))
+                self.fault(kinds, soon, self.any_length(), draw.choice(computers))
+            at += draw.ms(700, 1800) * (2 if self.vehicle.stock else 1)
+        self.outlast_faults()
+
     def broken_refills(self) -> None:
         """A train of faults begins with each refill."""
         draw = self.draw
@@ -395,6 +409,7 @@ MIXES = {
     "repeats": Mix(Script.repeats),
     "gone": Mix(Script.gone),
     "turns": Mix(Script.turns, vehicles.small),
+    "lasts": Mix(Script.slow_turns, vehicles.forgetful, segments=0),
     "refills": Mix(Script.broken_refills, vehicles.small, link=0.5),
     "seals": Mix(Script.seals, vehicles.sealing, link=0.5),
     "misreadings": Mix(Script.misreadings, vehicles.small),

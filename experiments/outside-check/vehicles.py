@@ -195,6 +195,13 @@ def sparse(draw: Draw, checkout: Path, bus: str) -> Table:
     return file
 
 
+def forgetful(draw: Draw, checkout: Path, bus: str) -> Table:
+    """Streams that speak once or rarely, under a short retention limit."""
+    file = draw.one_of(sparse, sparse, sparse, sealing if bus != "stock" else sparse)(draw, checkout, bus)
+    file["hardware"]["disk_retention_s"] = draw.one_of(0.05, 0.2, 0.5)
+    return file
+
+
 def add_segments(draw: Draw, file: Table) -> None:
     """Payloads have at least six bytes, so that each reading and command can be told from all others."""
     vehicle = Vehicle(file)
