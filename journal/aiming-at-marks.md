@@ -38,14 +38,37 @@ Feedback would also need rounds with a barrier, or a seed's run would depend on 
 
 | question | taken | instead of |
 | --- | --- | --- |
-| What is a seed? | One run. Sixty-four share a rehearsal, and make one batch. Ledgers, baselines and `--seed N --seeds 1` needed no new kind of name. | The prototype's family for each seed, with children named 17.5. |
-| How is a mark aimed at that only a fault leads to? | A run that finds one is the rehearsal for later runs of its line of eight. One seed alone costs at most seven more runs. | Rehearsals with random faults, which are flown for nothing else. Or a second generation drawn from the whole family, where one seed costs 32. |
-| When does a run end? | 250 ms after its last rejoin is due, doubled again and again with a chance of 0.4. | The scenario's end, which for an early mark costs a whole run. Or a fixed tail, which can never see a bug that shows late. |
+| What is a seed? | One run. A family of 128 shares a rehearsal, and is one batch. Ledgers, baselines and `--seed N --seeds 1` needed no new kind of name. | The prototype's family for each seed, with children named 17.5. |
+| How is a mark aimed at that only a fault leads to? | A run that finds one is the rehearsal for later runs of its line of 16. One seed alone costs at most 15 more runs. | Rehearsals with random faults, which are flown for nothing else. Or a second generation drawn from the whole family, where one seed costs 64. |
+| When does a run end? | 250 ms after its last rejoin is due, doubled again and again with a chance of a third. | The scenario's end, which for an early mark costs a whole run. Or a fixed tail, which can never see a bug that shows late. |
 | What if a program objects to an early end? | A run that fails is flown again at full length, and that one counts. | Blaming it for a manoeuvre that the campaign cut short. |
 | What does a saved failure have? | Fixed times. | Triggers, which cannot state a fault before the mark. In the prototype they kept 100 of 120 failures under other reaction times, against 87. |
 | What if a named mark is never reached? | The campaign fails only if none is, as with triggers. | An option, which nobody would give until a misspelt name had passed for a month. |
 
 `marks` in a campaign's `summary.json` already held the counts of rare paths. It still does without `--around`, for scripts of 0.7.0, and they are always in `rare_paths`.
+
+## What it finds
+
+`experiments/aiming/hunt.py` counts core-seconds until the end of the first family with a failure. The machine had 50 to 100 processes waiting for its 32 cores. Tern was the prototype's: its bugs are on only at the second of two switches, and its radio makes the mark.
+
+| program | what the bug takes | first draw | final draw |
+| --- | --- | --- | --- |
+| Tern, `view` | one fault | 2 hits in 128 runs | 45 to 60 in ten tries |
+| Tern, `rejoin` | one fault, before the mark | 3 hits in 128 runs | 45 to 83 in ten tries |
+| Tern, `cold` | two computers out at once | 23, 128 and 288. A fourth try was stopped after 896 runs. | 48, 51, 58, 58, 85, 87, 92, 145, 189 and 304 |
+| `burn.cpp`, with three harmless marks | one node's restart before the mark, and another's loss after it | 6, 30 and 40 | 17, 22, 22 and 31 |
+| `boom.py`, with three harmless marks | a second fault at a mark that only the first leads to | none in 241 | 28, 59, 184, and none in 263 |
+
+The final draw has four changes, made together after the first was measured. It was then measured on other seeds of Tern, but the changes were made with these programs in view, and their single gains are not known.
+
+- **Twins.** I had guessed that a power cycle would show `cold`. It cannot, since the radio that checks then forgets too. All three hits had two computers out at once, which independent draws seldom give. So a second fault is now often the first again, on a node of the same sort.
+- **Leads by name.** Every crash made a new `view` mark in `boom.py`, and those drowned the one lead to `takeover`. A name that the rehearsal lacks now comes first.
+- **Families of 128, not 64.** The rehearsal and the trunk were a quarter of Tern's time. The price is that 1,000 seeds fill only eight cores.
+- **Shorter tails.** The chance of doubling was 0.4.
+
+With their bugs off, no program failed in 2,176 runs of Tern, 1,152 of `burn.cpp` and 896 of `boom.py`. But a few runs in a thousand break one of Kestrel's own promises of time, most often when disks fail or return. So a long campaign of sound programs may still exit with 1, and `programs_passed` is what a gate should read.
+
+A bug like `boom.py`'s is the weak case. Leads are not shared among lines or families, so each must find the first fault again.
 
 ## States that differ
 

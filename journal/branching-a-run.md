@@ -30,6 +30,21 @@ A model tester found three ways to another history that the first version did no
 
 Nothing can list all that a fork fails to copy. So a family's first failure is flown afresh too, and if the two differ, the rest of the family is. A branch that wrongly passes is not noticed, and `--no-branch` is for that doubt.
 
+## What it gains
+
+`experiments/aiming/compare.py` flew 1,024 branches again as ordinary runs: 384 of Tern with a bug, 256 of the closed loop, 256 of a C++ vehicle and 128 of a Python one. Every summary was the same, with its sum of digests.
+So were those of vehicles with a `[[state]]`, commands, triggers, a cross-link, CAN FD and stock adapters. The reaction wheel's FMU starts a thread, so its runs were replayed, and the same too.
+
+| seconds on a busy machine | runs | as branches | as ordinary runs |
+| --- | --- | --- | --- |
+| Tern, at 18 s | one, on average | 0.33 | about 4 |
+| `burn.cpp`, at 0 and 5 s | 64 | 14 | 95 |
+| the closed loop, of 0.6 s | 128, four at once | 10 | 80 |
+| the Python heater, of 1 s | 128, four at once | 6 | 28 |
+| the lander, with no programs, of 0.5 s | 128 | 23 | 25 |
+
+That is not all from forking: the lean run has no real disks, and no processes for nodes without a program. Of Tern's time as branches, forks and page faults are an eighth. The rest is the simulation, and mostly its switches between processes.
+
 ## The adversary
 
 Booting was over a third of a short search, so its trials were made branches too. Each thread had a process that held a booted run, grown to just before the first fault, and forked it for each trial. Five searches printed the same as before, and all took longer.

@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 summaries = []
-for more in [], ["--no-branch"]:
+for more in (), ("--no-branch",):
     with tempfile.TemporaryDirectory() as out:
         command = ["kestrel", "campaign", *sys.argv[1:], *more, "--examples", "0", "--out", out]
         said = subprocess.run(command, capture_output=True, text=True)
