@@ -48,6 +48,10 @@ class Helper {
   }
 
   void give(const Errand& errand) {
+    // It never has to wait, but this orders the next writes after the thread's reads of a lap ago. An answer
+    // does not, if it comes from another process.
+    while (given_ % kStride == 0 && given_ - done_.load(std::memory_order_acquire) > slots_.size() - kStride)
+      std::this_thread::yield();
     Slot& slot = slots_[given_++ % slots_.size()];
     slot.errand = errand;
     slot.number = given_;
@@ -57,6 +61,8 @@ class Helper {
   [[nodiscard]] bool has_done_all() const { return done_.load(std::memory_order_acquire) == given_; }
 
  private:
+  static constexpr std::uint32_t kStride = 32;
+
   struct alignas(kCacheLines) Slot {
     std::atomic<std::uint32_t> number = 0;
     Errand errand;
