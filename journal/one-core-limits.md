@@ -1,7 +1,17 @@
 # What is left to gain on one core
 
 **Problem.** Against 0.7.0 the aims were 1.25 with a process for each node and for twenty vehicles on four cores, 1.2 in one process, and 1.8 for `adversary`, all with the same histories.
-[The manual](../docs/speed.md) has the result. The first three are missed. This entry says what each change gave, and what stands in the way.
+[The manual](../docs/speed.md) has the result. All four are missed. This entry says what each change gave, and what stands in the way.
+
+Three comparisons were made as the work went on, each on a machine that ran nothing else. They differ by more than most changes gain. The last is the manual's, and its core also has the assents, which add 1.6% to the instructions.
+
+| times as fast as 0.7.0 | first | second | last |
+| --- | --- | --- | --- |
+| A process for each node | 1.11 | 1.10 | 1.04 |
+| One process | 1.04 | 1.01 | 1.04 |
+| A fleet on four cores: 20, 8 and 20 vehicles | 1.03 | 1.09 | 1.13 |
+| `adversary`: 2, 1 and 2 climbs | 1.37 | 1.75 | 1.59 |
+| On four cores, against 0.7.0 on one: processes; one process | 1.70; 1.78 | 1.62; 1.52 | 1.59; 1.61 |
 
 ## What each change gains by itself
 
@@ -11,12 +21,12 @@ Figures marked * are from a study on 0.7.0, which compared processor times of un
 | --- | --- |
 | One look for killed nodes in each cycle of musters, and none in one process | 1.085* with processes, and 1.03* in one. The mission has 149,000 turns in place of 195,000. |
 | Gates that are in one state are clocked once | 1.45* for `adversary` |
-| Controllers that only listen to a disturbed frame share a decoder | 8.8% fewer instructions for a climb of 60 steps. With it a climb of 200 went from 1.37 to 1.75 times 0.7.0, in two different comparisons. |
+| Controllers that only listen to a disturbed frame share a decoder | 8.8% fewer instructions for a climb of 60 steps. |
 | The checker plans a vehicle's overhead once | Up to 3%* of `adversary`'s instructions |
 | No prefetching where the core's cache holds all nodes | 1.03* in one process, with 2 MB. With 1 MB, prefetching still gains 1.03. |
 | No prefetching of a node that has just had a turn | 1.03 for `adversary` (1.02 to 1.04, three pairs on one core), and nothing in the mission. |
 | Programs do not load the libraries of FMUs | 48 C++ programs start in 0.53 s*, not 0.61. |
-| Programs load on idle cores | Not clear of the noise in a flight of ten seconds: 2.0 to 2.6 s, against 2.2 to 2.5. |
+| Programs load on idle cores | 48 C++ programs start and end in 0.40 s (0.40 to 0.45) on four cores, and in 0.57 s (0.56 to 0.64) on one. |
 | A fleet's last vehicle trades cores with its first | 1.13 for twenty on twenty cores: 4.7 to 6.8 s, against 5.2 to 6.9. It was quicker in five of six pairs. |
 
 **The long tail of [the table](where-the-time-goes.md)** was the vehicle on the core that takes all the disk's interrupts. On twenty cores without that one, the fleet took 4.0 and 4.4 s, and 6.4 s while the host was disturbed.
@@ -40,6 +50,8 @@ A flight of the mission, in seconds, on the machine of [several-cores](several-c
 | Protocol, wire, record and checker | 0.90 | 0.90 | Hearing others' frames is 45% of the instructions, and lies in the core. Its short path would gain 1.07* and 1.03*. Outside the core only the host's loop over the log has more than 2.3%. |
 | Real disks | 0.42 | 0.40 | See below. |
 | 149,000 turns in 59,000 batches, and start-up | | 1.38 | A bare turn costs the kernel 4.5 µs, which is half of this. The rest is cold caches and TLBs, and 0.1 s of forks. |
+
+**`adversary`** spends 38% on booting, and [forking it after the boot lost](branching-a-run.md). About a fifth is in the gates, of which eight are still clocked in each disturbed bit.
 
 **Turns.** 22,000 are looks before musters. They cannot go, since a killed node's crash must be dated at the last thing that it heard, and its gates must not answer after that.
 Another 36,000 are wakes that command nothing, which only the stack can know. [A tape of answers](../experiments/speed/README.md) showed that standing orders could gain 1.16 at most, and they would be a second copy of the core's rules.

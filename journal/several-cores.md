@@ -35,7 +35,7 @@ Nothing in the history may depend on how far a node has heard ahead. Three rules
 ## Figures
 
 Wall seconds for ten seconds of `mission.toml`, start-up included, on a virtual AMD EPYC that ran nothing else. The builds were trained. These are all three runs of each, from before the cores were limited to four.
-0.7.0 took 1.37 s in one process (1.24 to 1.65, six runs) and 2.97 s with processes (2.74 to 3.19). [The manual](../docs/speed.md) has the final comparison.
+0.7.0 took 1.37 s in one process (1.24 to 1.65, six runs) and 2.97 s with processes (2.74 to 3.19). [The manual](../docs/speed.md) has the final comparison, in which the aim is just met with processes, and missed in one.
 
 | | one process | a process for each node |
 | --- | --- | --- |
@@ -50,7 +50,7 @@ Wall seconds for ten seconds of `mission.toml`, start-up included, on a virtual 
 | The same, with the record kept at once | 0.82, 0.90, 0.95 | 1.71, 1.95, 2.12 |
 | 4 cores, with the disks in memory | 0.60, 0.60, 0.62 | 1.51, 1.68, 1.66 |
 
-So hearing ahead gains 1.6 by itself, and the record in steps 1.2 in one process and 1.1 with processes. Two cores gain next to nothing, and more than four under a tenth.
+So hearing ahead gains 1.6 by itself, and the record in steps 1.2 in one process and 1.1 with processes. Two cores gain next to nothing, and more than four under a tenth, so a run takes three or four by itself.
 A thread that spins through a sync, in place of sleeping, gains 1.03 (0.99 to 1.13, nine pairs).
 
 ## What stands in the way
@@ -67,4 +67,6 @@ Thirty days in a day is 0.33 s for this flight.
 ## Checks
 
 Under ThreadSanitizer, the mission with `--cores 3` gives no report, in one process or with a process for each node. To repeat that, configure with `-DCMAKE_CXX_FLAGS=-fsanitize=thread`, and run under `setarch -R`.
+It once reported the reuse of a deputy's slots, which was ordered only through a node's process. The bus now orders that itself.
+433 stored and random runs are identical with `--cores 2`. The system tests of hosting passed on a build that took and gave up a second core every 70 ms.
 `tests/sim/hands_test.cpp` changes the number of threads every 7 ms through crashes, a pause and a power cycle, and requires that observers are told the same.
