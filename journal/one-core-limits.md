@@ -3,7 +3,7 @@
 **Problem.** Against 0.7.0 the aims were 1.25 with a process for each node and for twenty vehicles on four cores, 1.2 in one process, and 1.8 for `adversary`, all with the same histories.
 [The manual](../docs/speed.md) has the result. All four are missed. This entry says what each change gave, and what stands in the way.
 
-Three comparisons were made as the work went on, each on a machine that ran nothing else. They differ by more than most changes gain. The last is the manual's, and its core also has the assents, which add 1.6% to the instructions.
+Three comparisons were made as the work went on, each on a machine that ran nothing else. They differ by more than most changes gain. The last is the manual's, and its core also has the assents, which add about 1.5% to the instructions.
 
 | times as fast as 0.7.0 | first | second | last |
 | --- | --- | --- | --- |
@@ -11,7 +11,7 @@ Three comparisons were made as the work went on, each on a machine that ran noth
 | One process | 1.04 | 1.01 | 1.04 |
 | A fleet on four cores: 20, 8 and 20 vehicles | 1.03 | 1.09 | 1.13 |
 | `adversary`: 2, 1 and 2 climbs | 1.37 | 1.75 | 1.59 |
-| On four cores, against 0.7.0 on one: processes; one process | 1.70; 1.78 | 1.62; 1.52 | 1.59; 1.61 |
+| On four cores, against 0.7.0 on one: processes; one process | 1.70; 1.78 | 1.64; 1.52 | 1.59; 1.61 |
 
 ## What each change gains by itself
 
