@@ -67,3 +67,6 @@ The last came from a sync at every visit, which took longer than the millisecond
 A first version counted that pause only on the wall clock, and a fast unpaced run flew to its end meanwhile. So it also ends after 10 ms of vehicle time.
 
 The link spends about 6 µs on a packet. UDP segmentation offload might lessen that, but needs runs of equal sizes, and a capture would show the packets joined. It was not built.
+
+**A failure.** A sixth run at full size, on the busy machine, ended an accepted command as `unknown`. The link had fallen behind, the outcome waited behind telemetry, and the bus gave up half a second after the flight.
+Now outcomes go first, and the bus waits for as long as the link keeps reading. A seventh run there passed every check of its answers, with a median of 160 ms.

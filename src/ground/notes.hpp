@@ -4,6 +4,7 @@
 // setup. A fleet answers with its vehicles' folders, one a line, and keeps the connection until it ends.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "ground/packets.hpp"
@@ -34,18 +35,21 @@ class NoteChannel {
 
   explicit NoteChannel(link::Channel channel);
 
+  // Any other note overtakes the messages that are waiting.
   void add(Note note, ByteSpan bytes = {});
   // Sends what the socket has room for.
   void flush();
-  [[nodiscard]] std::size_t backlog() const { return sealed_.size() + open_.size(); }
-  // Passes on the notes of one flush. False if none has come. Throws link::LinkError once the peer has gone.
+  [[nodiscard]] std::size_t backlog() const { return backlog_ + sealed_.size(); }
+  // Passes on one batch of notes. False if none has come. Throws link::LinkError once the peer has gone.
   bool receive(const std::function<void(const Note&, ByteSpan)>& take);
   [[nodiscard]] link::Channel& channel() { return channel_; }
 
  private:
   link::Channel channel_;
-  std::vector<std::uint8_t> open_;    // since the last flush
-  std::vector<std::uint8_t> sealed_;  // as a Channel frames its messages
+  std::deque<Packet> messages_;  // in batches
+  std::deque<Packet> others_;
+  std::size_t backlog_ = 0;  // the bytes of those two
+  Packet sealed_;            // what is left of one batch, as a Channel frames it
 };
 
 }  // namespace kestrel::ground

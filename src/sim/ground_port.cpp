@@ -19,8 +19,8 @@ constexpr Nanos kForesight = std::chrono::milliseconds(15);
 constexpr int kRunsPerSync = 4;
 // But no further than this, in vehicle time.
 constexpr Nanos kLongestPause = std::chrono::milliseconds(10);
-// For a link to read its last notes.
-constexpr std::chrono::milliseconds kLastPatience{500};
+// At the run's end, for a link that has stopped reading its last notes.
+constexpr std::chrono::seconds kLastPatience{5};
 
 Nanos gap_of(const vehicle::Stream& stream) { return stream.min_gap.value_or(stream.period); }
 Nanos share_of(const vehicle::Stream& stream) { return gap_of(stream) / stream.burst; }
@@ -217,12 +217,12 @@ void GroundPort::answer(const Command& command, ground::Outcome outcome, std::op
 
 void GroundPort::finish() {
   give_up_on_the_dead();
-  const link::WallClock::time_point last = link::WallClock::now() + kLastPatience;
   for (const auto& link : std::exchange(links_, {})) {
     ground::NoteChannel& notes = link->notes;
     notes.add({.stamp = {simulation_.vehicle_time(), link->dropped}, .kind = ground::Note::Kind::end});
-    for (notes.flush(); notes.backlog() != 0 && link::WallClock::now() < last; notes.flush())
-      os::is_ready(notes.channel().fd(), POLLOUT, kLastPatience / 10);
+    do {
+      notes.flush();
+    } while (notes.backlog() != 0 && os::is_ready(notes.channel().fd(), POLLOUT, kLastPatience));
   }
 }
 
