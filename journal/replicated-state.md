@@ -1,0 +1,63 @@
+# Replicated state
+
+**Problem.** A third of a trial satellite's code handed state to a rejoining computer and recovered it after a power cycle. The manual had only a recipe, which replayed the whole log.
+A prototype above `Application` showed that a library could do it, and failed in five ways.
+
+| the prototype | cause | now |
+| --- | --- | --- |
+| Accepted inputs were silently missing when their only holder was away, or their sender was told `accept` later. | It always gave up after its patience. | A hole is passed only when a replay of it is final. Patience is the user's choice, and brings `on_doubt`. |
+| The state was lost if every replica was down for longer than the retention time. | The disks knew nothing of checkpoints. | `DiskLog::trim` asks for a floor, which it reads from the receipts. |
+| On Kestrel-9 a rebuild of 1 kB took 6.3 s. | Every stream's entries crossed the bus. | A computer reads its own disk, and replays only its gaps: 0.52 s. |
+| With a backlog of 10 kB it never finished. | The replay began at its own mark, and all inputs since had to fit. | It rebuilds first and marks afterwards. A full backlog only moves the target. |
+| The analysis counted 47.7% of the bus for 2.7%. | Each replica has a stream of parts. | One is counted. A new author waits one gap after its mark, so that they share a rate. |
+
+## How a joiner gets the state
+
+| option | |
+| --- | --- |
+| It reads the last checkpoint from the log, and replays from there. | No bound, since replays have only spare time. And a replay across a restart is never final while a computer is dead. |
+| The group stops while a member sends it, as in a view change of Isis. | 64 kB take 10 s at 15% of a classic bus. |
+| **A mark in the order, and the image at that mark in parts.** | As in the prototype. Agreement rests on the order alone, so every rule about who sends can be a guess. |
+
+The prototype let the next replica carry on a dead author's checkpoint. That saves at most one transfer after a further fault, and was dropped.
+A joiner could wait for two transfers, which is 0.85 s on Kestrel-9. So the author now begins again for a joiner if nobody waits for the checkpoint under way, but only once in a row.
+The slowest of 20 joins is then 0.45 s. The promised time still counts two.
+
+Parts have 64 bytes, and not 256. Each long stream adds room for an unfinished message to the snapshot that every joining node is sent.
+
+## When no replica has it
+
+Any entry on any disk is agreed, so it can be applied whether or not it is safe. Only a hole needs proof. That made the rebuild a cursor that never goes back, where the prototype began again after each provisional answer.
+The state may therefore hold an input that was delivered, never accepted and later lost. The promise allows that.
+
+**A computer that never returns blocks a later rebuild for good,** unless `patience_ms` is set. We looked for a rule that would go on if the missing computer had left the view before the checkpoint. It is unsafe.
+Let c return, found an era with a, and accept inputs. Then a's disk is replaced, all three start, and the power goes again before the refill. The disks of a and b now end with c out of the view, and only c has the inputs.
+A disk would have to remember that it is unrefilled, and an old disk cannot.
+
+**The floor lags by one checkpoint.** A receipt may be on one disk only. If that disk trimmed up to it and the power then took the receipt, readers would start at the one before, which is gone.
+So a receipt also names the one before it, which the accept of the last part has made durable. The cost is one more checkpoint on each disk.
+
+## Wrong guesses
+
+| guess | what happened | rule now |
+| --- | --- | --- |
+| Every replica may as well rebuild at once. | On Kestrel-9 a replica with a blank disk took the little time that a refill leaves for fetches. The rebuild took 7.5 s, and 1.55 s without that replica. | One that needs much from the bus waits for ten rejoin times, if another replica is a computer. |
+| A computer with no receipt needs much from the bus. | If the first era is not the first number, no disk has position 0, and all three waited 5 s. | A closed hole at 0 will do. |
+| Windows can step from era to era. | An era begins up to 2²⁸ positions into its range. | A window ends where the own disk's closed hole does. Without a disk it first makes sure of the newest receipt. |
+| The program and the replica can take turns at the fetch. | No fetch can be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
+| `marshal` refuses what it cannot restore. | It makes two lists of a shared one, and `bytes` of a `bytearray`. After a power cycle all replicas were wrong alike. | Each save walks the state, and names what would change. `pickle` keeps those, but gives unequal bytes for equal states. |
+
+## Not built: a replay of chosen streams
+
+A replica that is no computer still reads every stream. The filter belongs in `write_entries`, which has one for `Query::own`. But all eight codes of a query are taken, and an ask has no spare bit.
+The design: let a `Query::own` with a rider name a state, keep a bit for each state in `StreamPlan`, and give such pages only to their asker. A page already says how far it has looked, so the replayer's proof of holes stands.
+The rebuilder would then need to be told that skipped positions are no holes. The same change should let a fetch be called off, and let `fetch_latest` begin at the first receipt's stream.
+
+## Judging it
+
+A digest cannot show which inputs a state lacks, since each restart may drop any tail of unaccepted ones. So the record has each call to a machine, and the checker follows what was passed over through every image.
+The breaches count under the promises that exist, as the gateways' do, so that other vehicles' verdicts are unchanged. [The oracle](../experiments/state/README.md) gets the same answer from a program's own files.
+
+RESULTS
+
+`examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.
