@@ -58,6 +58,18 @@ The rebuilder would then need to be told that skipped positions are no holes. Th
 A digest cannot show which inputs a state lacks, since each restart may drop any tail of unaccepted ones. So the record has each call to a machine, and the checker follows what was passed over through every image.
 The breaches count under the promises that exist, as the gateways' do, so that other vehicles' verdicts are unchanged. [The oracle](../experiments/state/README.md) gets the same answer from a program's own files.
 
-RESULTS
+[The figures](../docs/figures.md#replicated-state) have its sweep. It and the checker caught planted bugs in the same numbers of runs:
+
+| planted bug | runs | each caught |
+| --- | --- | --- |
+| A joiner drops the inputs that came during the transfer, or applies them twice. | 16 each | 15 |
+| A rebuild drops the inputs among a checkpoint's parts. | 16 | 11 |
+| A provisional hole is passed. | 60 | 1 |
+| No checkpoint is sent for a joiner. | 16 | 0 |
+
+The last does no harm in time: the joiner rebuilds the state and sends a seed. So only a unit test shows that the checker catches a slow join, and nothing shows it of the oracle.
+
+In 37 of the sweep's runs some replica was out of step at the end. In 33 a computer was out of the last view, in three the last view was more recent than the promised time, and in one a computer's disk was full, so that it could close no hole.
+The oracle's first six finds were its own: its hash had a fixed point at the empty state.
 
 `examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.

@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# build.sh BUILD OUT: compiles draw and ledger into OUT, against a release build of the whole tree.
+# build.sh BUILD OUT: compiles draw, ledger and setting into OUT, against a release build of the whole tree.
 set -eu
 here=$(dirname "$(realpath "$0")")
 build=$(realpath "$1")
 out=$(realpath "$2")
 read -ra api <<< "$(pkg-config --cflags --libs "$build/kestrel.pc")"
-c++ -std=c++20 -O2 "$here/ledger.cpp" -o "$out/ledger" "${api[@]}"
+for program in ledger setting; do
+  c++ -std=c++20 -O2 "$here/$program.cpp" -o "$out/$program" "${api[@]}"
+done
 
 # draw needs the libraries that the program itself is linked with.
 cd "$build"
