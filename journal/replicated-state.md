@@ -71,5 +71,6 @@ The last does no harm in time: the joiner rebuilds the state and sends a seed. S
 
 In 37 of the sweep's runs some replica was out of step at the end. In 33 a computer was out of the last view, in three the last view was more recent than the promised time, and in one a computer's disk was full, so that it could close no hole.
 The oracle's first six finds were its own: its hash had a fixed point at the empty state.
+The other promises that broke in 35 runs break without a state too. In 1,000 relentless seeds on a classic and a stock vehicle, 15 runs failed with a state of 8 kB, and 15 without it.
 
 `examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.
