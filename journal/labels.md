@@ -19,7 +19,7 @@ A wrong label is worse than none, since it hides a new bug. The checker sees fau
 | Label by the check and the scenario's kinds of fault, as a table in the list | Not built. Campaigns draw nearly every kind into each run, so any late removal would match. |
 | Label by the protocol's own counts of rare paths | Not built. They are totals of the run, and the checker is not to take the product's word. |
 | Shrink each failure, and match the faults that are left | Not built. It costs hundreds of runs for each failure, and `run` could not use it. |
-| **Label where the history shows the mechanism at the time of the breach** | In use, for five issues. For the rest, `kestrel issue CHECK` lists the candidates. |
+| **Label where the history shows the mechanism at the time of the breach** | In use, for four issues. A fifth label was withdrawn: a loss is dated at the end of its run, so a later and harmless swap got it called a limit. For the rest, `kestrel issue CHECK` lists the candidates. |
 
 A late rejoin on a slow bus has no label for that reason. A slow snapshot and a rejoin that is stuck look the same when the time runs out.
 

@@ -46,14 +46,11 @@ void Labels::sweep() {
 }
 
 std::string_view Labels::label_of(const Violation& breach) const {
-  const auto& passed = context_->verdict.passed_limit;
-  if (breach.check == "lost" && passed && passed->limit == kTooManyDisksLost && passed->at <= breach.at)
-    return "swaps-outpace-refill";
   if (breach.at < context_->situation.now() - kRemembered / 2) return "";
   if (breach.check == "removal-time" && needed_a_returning_computer(breach.at))
     return "removal-needs-a-returning-computer";
-  constexpr auto kOfTime = std::to_array<std::string_view>({"deadline", "refused", "accept-time"});
-  if (std::ranges::count(kOfTime, breach.check) != 0 && does_not_fit()) return "vehicle-does-not-fit";
+  if ((breach.check == "deadline" || breach.check == "refused") && does_not_fit())
+    return "vehicle-does-not-fit";
   return breach.check == "accept-time" ? of_late_accept(breach.at) : "";
 }
 

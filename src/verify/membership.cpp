@@ -59,7 +59,7 @@ void Membership::update() {
   overdue_ = 0;
   for_each_node(failed_, [&](NodeId node) {
     judge_removal(node);
-    if (failures_[node].reported && (owing_views() & counted_by_[node]) != 0) overdue_ |= only(node);
+    if (failures_[node].reported && slow_to_remove(node) != 0) overdue_ |= only(node);
   });
   for_each_node(waiting_ & ~late_back_, [&](NodeId node) { judge_return(node); });
 }
@@ -79,11 +79,15 @@ bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos al
 }
 
 // The loss of a quorum has paused the clock, so it earns no grace on top.
-NodeSet Membership::owing_views() const {
+NodeSet Membership::slow_to_remove(NodeId node) const {
   const Situation& situation = context_->situation;
   if (situation.crosswise().unsettled()) return 0;
-  return situation.timeline().now().members() & ~situation.recovering_alone() &
-         ~situation.crosswise().catching_up(situation.now());
+  const NodeSet slow =
+      situation.timeline().now().members() & ~situation.recovering_alone() & counted_by_[node];
+  // Brief crosswise cuts may leave a node behind the group. They give the group itself no more time.
+  const NodeSet computers = context_->vehicle.computers() & situation.timeline().now().members();
+  const bool group_has_it = 2 * std::popcount(computers & slow) < std::popcount(computers);
+  return group_has_it ? slow & ~situation.crosswise().catching_up(situation.now()) : slow;
 }
 
 void Membership::judge_removal(NodeId node) {
@@ -92,7 +96,7 @@ void Membership::judge_removal(NodeId node) {
   const Situation& situation = context_->situation;
   const PausingClock clock = situation.removal_clock();
   if (failure.reported || !expired(failure.onset, clock, allowed) || !clock.runs) return;
-  const NodeSet slow = owing_views() & counted_by_[node];
+  const NodeSet slow = slow_to_remove(node);
   if (slow == 0) return;
   failure.reported = true;
   const Nanos now = situation.now();
@@ -137,9 +141,8 @@ void Membership::note_removal(const Onset& onset, bool of_babbler) {
 }
 
 void Membership::on_view(NodeSet nodes, NodeSet members) {
-  const NodeSet owing = nodes & owing_views();
   for_each_node((failed_ | context_->situation.health().babbling) & ~members, [&](NodeId removed) {
-    if ((owing & counted_by_[removed]) == 0) return;
+    if ((nodes & slow_to_remove(removed)) == 0) return;
     if (contains(failed_, removed)) {
       note_removal(failures_[removed].onset, false);
     } else if (babbles_[removed].at != kNever) {

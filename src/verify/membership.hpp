@@ -69,7 +69,7 @@ class Membership {
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
   void note_removal(const Onset& onset, bool of_babbler);
-  [[nodiscard]] NodeSet owing_views() const;
+  [[nodiscard]] NodeSet slow_to_remove(NodeId node) const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
   Link<CheckContext> context_;

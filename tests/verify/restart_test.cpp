@@ -283,19 +283,15 @@ TEST(Crosswise, ANodeThatIsSilentAfterBriefCutsOwesNoViewForTwentyMilliseconds) 
   }
 }
 
-TEST(Crosswise, ANodeThatDeliversAnythingOnTimeAfterBriefCutsOwesItsView) {
-  for (const StreamId stream : {kRate, kAngle}) {
+TEST(Crosswise, BriefCutsGiveTheGroupNoMoreTimeForARemoval) {
+  for (const std::optional<StreamId> stream : {std::optional(kRate), {kAngle}, {}}) {
     Story story = begun();
     story.crash(kFcC);
     story.wait(11ms);
     story.fault(FaultKind::link_down, kImu, kBusA, 10ms);
     story.fault(FaultKind::link_down, kSun, kBusB, 10ms);
     story.wait(11ms);
-    Story silent = story;
-    silent.wait(5ms);
-    silent.view(silent.members);
-    EXPECT_FALSE(blames_a_removal(silent));
-    story.send(stream);
+    if (stream) story.send(*stream);
     story.wait(1ms);
     story.view(story.members);
     EXPECT_TRUE(blames_a_removal(story));
