@@ -20,7 +20,7 @@ Random runs found those about gateways, the endless refill and the two about fet
 | A fleet's resume brought back a file that a program had deleted. | wrong answer |
 | A program's own long replay held its replica's rebuild up for 7.5 s in place of 0.12 s. | broken promise |
 | A writer that lost its segment for the second time wrote nothing for 87 ms. Waiting commands got no fate at a run's end. | broken promises |
-| In the first form of retention's last messages, a refill never ended in 7 of 150 runs, and a new disk answered `fetch_latest` without them. | broken promises, found before the merge |
+| In the first form of retention's last messages, a refill never ended in 7 of 150 runs, and a new disk answered `fetch_latest` without them. | broken promises, so that part was not merged |
 | The adversary never sent on a ground stream. | a search that left traffic out |
 
 ## What held
