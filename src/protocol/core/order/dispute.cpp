@@ -21,6 +21,10 @@ namespace kestrel::protocol::core {
   }
 }
 
+[[gnu::noinline]] void Dispute::count_calm_vouch(Seat seat, Length length) {
+  if (length > objected_) assented_[seat] = std::max(assented_[seat], withheld());
+}
+
 bool Dispute::is_open(Length length) const {
   const NodeId sender = chain_.sender_at(length);
   return sender != kNoNode && (context_.plan.seats_in(only(sender)) & chain_.vouchers_for(length)) == 0;

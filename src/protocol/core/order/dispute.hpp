@@ -67,7 +67,7 @@ class Dispute {
   void on_assent(Seat seat, const can::Frame& frame, Nanos at);
   // For so much of this log, from a computer that holds nothing back.
   void on_calm_vouch(Seat seat, Length length) {
-    if (withholds() && length > objected_) assented_[seat] = std::max(assented_[seat], withheld());
+    if (withholds()) count_calm_vouch(seat, length);
   }
   // It may have destroyed an objection, which is then sent again.
   void on_error(Nanos at);
@@ -123,6 +123,7 @@ class Dispute {
   // Or else `after`.
   [[nodiscard]] Length last_data(Length after, Length until) const;
   void hold_round(Nanos at);
+  void count_calm_vouch(Seat seat, Length length);
 
   const Context& context_;
   const Chain& chain_;
