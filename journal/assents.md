@@ -130,6 +130,7 @@ An outage that drives a stock sender bus-off is a silenced sender: readers hear 
 `adversary --faults all --one-bus-out --climbs 64 --steps 1500`. With seed 8811 the median was 1.81 ms, and five climbs passed 2 ms: 2.01, 2.05, 2.17, 3.94 and 18.6.
 In the last, one unacknowledged attempt made a computer believe a single differing vouch, although two others had matched its log. It stood, which forced a carry. It now ignores that vouch if its log has a majority, and that input takes 1.3 ms.
 After that, with the fresh seed 9922, the median was 1.80 ms, and six climbs passed 2 ms: 2.02, 2.04, 2.07, 2.08, 2.24 and 2.37. The goal was four, and 2.3 ms. The slowest has two vetoing nodes, a second veto and two lost frames.
+In the whole bound, with seed 9933, the median was 2.18 ms. Of the 64, 45 passed 2 ms and one passed 5 ms, at 5.99. Those were not traced.
 
 ## Left
 
