@@ -51,11 +51,21 @@ and 300 each of `crash`, `ending`, `wild` and `leave` from 1310000, where three 
 | fault | cause | cure |
 | --- | --- | --- |
 | A run's last readings were lost untold, in about 30 of 300 runs of `--modes ending`. | The last call skipped to the newest frame only if the gateway was not gaining on its backlog. | It always skips. That left 2 of 300, since the gaps of three streams did not fit in the last 250 ms at the reports' rate. So a gateway now learns when its last call will be, and gives up what cannot go by then as soon as the devices stop. None is left. |
-| A babble behind a full queue was counted short. | The count was an estimate from the device's pace. | The controller's own count, which Linux has, or else all that the segment can carry. Every stream is given the whole count. |
+| A babble behind a full queue was counted short. | The count was an estimate from the device's pace. | The controller's own count, which Linux has. Every stream is given the whole count if the streams' paces cannot explain it. |
 | A writer wrote nothing for 60 ms after its link was back. | It had decided to yield, and had to tell three fates first, at one report in 36 ms. | The yield goes in the first report, and the heir finds the other fates itself. A writer that cannot report goes on trying. |
 
-An overrun's gap is now far too large on a segment with many streams. We thought of keeping the pace as the estimate and adding only the excess, but a babbler starves the others, so that is short in just the case that matters.
-One report for the gaps of all streams would have needed a new kind of report, and would tell a stream of more than twice its loss. Neither was built.
+At first every stream was always given the whole count. A second reader (a model) refused that as a false gap. It paused a gateway with `rx_queue = 8` for 150 ms, beside streams with periods of 2, 50 and 400 ms.
+
+| rule | gap of the 50 ms stream, which lost 2 | of the 400 ms stream, which lost none | a babble behind the full queue |
+| --- | --- | --- | --- |
+| the pace, over the time for which the queue was full | 4 | 1 | counted short |
+| the whole count | 70 | 70 | counted |
+| the pace since the stream's own last frame, or the whole count if the paces cannot explain it (chosen) | 3 | 0 | counted, once it exceeds what the paces leave unused |
+
+The pace is `min_gap_ms`, by default nine tenths of the period. By the period, a device that runs early would be counted short.
+We did not build the pace plus only the excess. A babbler starves the others, so that is short in just the case that matters.
+A `counter` cannot make the count exact, since it need only differ from one frame to the next. What cannot be known is the known issue `overrun-gap-is-an-estimate`.
+One report for the gaps of all streams would have needed a new kind of report, and would tell a stream of more than twice its loss. It was not built.
 
 Seeds 700003 and 701233 of a campaign on `pair.toml` miss the removal time, and the gateways have no part in that. In both, a second computer fails while the first has just restarted, and the group must restart.
 With the segments taken out, the shrunk faults fail on 15 and 1 of 40 seeds, as they do on 0.7.0. That is the known issue `removal-needs-a-returning-computer`.

@@ -71,8 +71,8 @@ class SegmentReader {
     return std::span(unmatched_).first(unmatched_count_);
   }
   void match_deliveries(Nanos now);
-  [[nodiscard]] std::uint32_t most_lost(const vehicle::Stream& stream, const can::Event& overrun,
-                                        Nanos arrived) const;
+  [[nodiscard]] std::int64_t most_sent(std::uint16_t lane, Nanos until) const;
+  void on_overrun(std::uint32_t lost, Nanos arrived);
   [[nodiscard]] Wish wish_for(std::uint16_t lane, const Standing& standing) const;
   [[nodiscard]] Wish gap_of(std::uint16_t lane, const Standing& standing) const;
 
@@ -261,23 +261,49 @@ inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   slot.readings.lost.add_unknown(1);
 }
 
-// A gap may be too large, but never too small. Nothing shows whose the lost frames were, and any device may
-// have babbled meanwhile. An interface that is down has heard nothing.
-inline std::uint32_t SegmentReader::most_lost(const vehicle::Stream& stream, const can::Event& overrun,
-                                              Nanos arrived) const {
-  if (frames_lost_in(overrun) != 0 || overrun.working == 0) return frames_lost_in(overrun);
-  if (heard_at_ == kLongAgo) return 0;
-  const Nanos shortest = can::unstuffed_bits(stream.bytes) * segment_.bit_time();
-  return static_cast<std::uint32_t>((arrived - heard_at_) / shortest + 1);
+// Of one stream, since the last frame that it has heard of any: at the declared pace, or back to back if the
+// device has just broken that.
+inline std::int64_t SegmentReader::most_sent(std::uint16_t lane, Nanos until) const {
+  const vehicle::Mapping& mapping = segment_.mappings[lane];
+  const vehicle::Stream& stream = vehicle_.streams[mapping.stream];
+  const ReadingLane& readings = slots_[lane].readings;
+  if (mapping.command && segment_.gateways.size() == 1) return 0;  // its own frames take no room
+  if (readings.thinned_at() >= heard_at_ - readings.gap())
+    return (until - heard_at_) / (can::unstuffed_bits(stream.bytes) * segment_.bit_time()) + 1;
+  // A frame may have waited for one of every stream, and the next for none.
+  const Nanos wait = std::ssize(slots_) * can::worst_bits(8, true) * segment_.bit_time();
+  const auto most_since = [&](Nanos since) -> std::int64_t {
+    return ((until - since + stream.jitter + wait + lateness_) / readings.gap() + 1) * stream.burst;
+  };
+  if (readings.newest_at() == kLongAgo) return most_since(heard_at_);
+  return std::min(most_since(heard_at_), most_since(readings.newest_at()) - 1);
+}
+
+// Nothing shows whose the lost frames were. If the streams' paces explain the controller's count, each stream
+// has lost no more than its pace allows. If not, a device has babbled, which starves the others, so any
+// stream may have lost them all. `lost` is 0 if the controller cannot count.
+inline void SegmentReader::on_overrun(std::uint32_t lost, Nanos arrived) {
+  const bool has_heard = heard_at_ != kLongAgo;
+  std::int64_t explained = 0;
+  for (std::uint16_t lane = 0; lane < slots_.size() && has_heard; ++lane)
+    explained += most_sent(lane, arrived);
+  for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
+    if (segment_.mappings[lane].command) continue;
+    const std::int64_t most = has_heard && lost <= explained ? most_sent(lane, arrived) : lost;
+    const std::int64_t count = lost == 0 ? most : std::min<std::int64_t>(most, lost);
+    if (count > 0) slots_[lane].readings.lost.add_unknown(static_cast<std::uint32_t>(count));
+  }
 }
 
 inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
+  // An interface that is down has heard nothing.
+  if (event.kind == can::EventKind::overrun && (frames_lost_in(event) != 0 || event.working != 0))
+    on_overrun(frames_lost_in(event), arrived);
   for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
     const vehicle::Mapping& mapping = segment_.mappings[lane];
     ReadingLane& readings = slots_[lane].readings;
     if (mapping.command) continue;
     const vehicle::Stream& stream = vehicle_.streams[mapping.stream];
-    if (event.kind == can::EventKind::overrun) readings.lost.add_unknown(most_lost(stream, event, arrived));
     if (event.kind != can::EventKind::received || !stream.is_carried_by(event.frame)) continue;
     // With a counter, only a retransmission is the same as the frame before it.
     if (readings.has_just_had(event.frame.data) && !mapping.counter.empty()) continue;

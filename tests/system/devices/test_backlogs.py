@@ -83,6 +83,38 @@ def test_a_babble_behind_a_full_queue_is_counted(fly):
     assert missing > 200 and gaps_of(history, "speed") == missing
 
 
+def stall_beside_slow_streams(fly, *faults):
+    """Each stream's missing frames, and the sum of its gaps."""
+    paces = {"speed": (0x181, 2), "temp": (0x182, 400), "volt": (0x183, 50)}
+    streams = "}, {".join(
+        SPEED.replace("speed", name).replace("0x181", str(can_id)) + f"period_ms = {period}, offset_ms = 1"
+        for name, (can_id, period) in paces.items()
+    )
+    nodes = lone_computer("rx_queue = 8").replace('["gw-a", "gw-b"]', '["gw-a"]')
+    history = fly(streams, *faults, duration_s=1, nodes=nodes)
+    return {
+        name: (
+            len(frames(history, f"{can_id:X}")) - len(delivered(history, name, "gw-a")),
+            gaps_of(history, name),
+        )
+        for name, (can_id, _) in paces.items()
+    }
+
+
+@pytest.mark.parametrize("at_ms, slow_lost", [(110, 0), (310, 1)])
+def test_a_full_queue_tells_each_stream_its_own_loss(fly, at_ms, slow_lost):
+    counts = stall_beside_slow_streams(fly, fault("pause", "gw-a", at_ms, for_ms=160))
+    assert counts["temp"] == (slow_lost, slow_lost) and counts["volt"] == (3, 3)
+    missing, told = counts["speed"]
+    assert 60 < missing <= told <= missing + 3 + slow_lost  # min_gap_ms allows it the frames of the others
+
+
+def test_a_babble_that_starves_other_streams_behind_a_full_queue_is_counted(fly):
+    babble = 'kind = "babble", node = "wheel", own_frames = true, at_ms = 140, for_ms = 120'
+    counts = stall_beside_slow_streams(fly, fault("pause", "gw-a", 110, for_ms=160), babble)
+    assert max(counts.values())[0] > 200 and all(missing <= told for missing, told in counts.values())
+
+
 def test_a_writer_with_slow_reports_yields_in_its_first(fly):
     """Its set points then have three fates, and a report has one."""
     streams = TORQUE.replace("control", "bulk") + "period_ms = 3, repeat = true"
