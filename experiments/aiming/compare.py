@@ -11,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 summaries = []
+more: tuple[str, ...]
 for more in (), ("--no-branch",):
     with tempfile.TemporaryDirectory() as out:
         command = ["kestrel", "campaign", *sys.argv[1:], *more, "--examples", "0", "--out", out]

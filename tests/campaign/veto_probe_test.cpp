@@ -311,7 +311,7 @@ class VetoProbe : public testing::TestWithParam<Rig> {};
 TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
   constexpr int kDisputesOnAVehicle = 4;
   const char* rig = kRigNames[static_cast<int>(GetParam())];
-  const int wanted = setting("KESTREL_PROBES", 40);
+  const int wanted = setting("KESTREL_PROBES", 60);
   std::map<std::string, std::array<int, 5>> counts;
   const int first = setting("KESTREL_FIRST_PROBE", 1);
   for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {

@@ -422,3 +422,16 @@ def test_one_full_disk_costs_no_deadline(simulate, root, tmp_path, name, sync_ms
     full = {"kind": "disk_full", "node": "leader", "at_ms": 100}
     summary = simulate(tmp_path / "vehicle.toml", write_scenario(tmp_path / "full.toml", 2, [full]))
     assert summary["load_by_purpose"]["a"]["disk"] < 0.04
+
+
+@pytest.mark.known_failure("a short refill starts later than the ideal one", "durability/lost")
+def test_a_short_refill_loses_nothing_inside_the_limits(simulate):
+    """The seed draws the old disk's age, and so decides whether the second swap is past the limit."""
+    files, losing = files_of("slow-start-of-a-short-refill"), []
+    for seed in range(1, 121):
+        summary = simulate(*files, "--seed", seed, judged=False)
+        if summary["passed_limit"] is None and summary["promises"]["durability"]["verdict"] == "broken":
+            losing.append(seed)
+    assert len(losing) <= 7
+    with known_breach():
+        assert not losing

@@ -83,16 +83,20 @@ def test_brief_cuts_of_two_computers_cost_no_deadline(simulate, root, tmp_path):
     "a message that waits to share a round has no time for a dispute",
     "timeliness/flagged-late",
     "timeliness/deadline",
+    "timeliness/refused",
 )
 def test_a_guarded_babbler_that_repeats_an_objection_costs_no_deadline(simulate, root, tmp_path):
     cut = fault("link_down", 100, node="computer-2", bus="both", for_ms=0.5)
     babble = fault("babble", 106, node="computer-2", own_frames=True, for_ms=1500)
+    failing = []
     for seed in range(1, 21):
         scenario = write_scenario(tmp_path, 1.7, cut, babble, seed=seed)
         summary = simulate(root / "vehicles/loop-rates.toml", scenario, judged=False)
         assert summary["views"] > 1
-        with known_breach():
-            assert summary["violations"] == 0
+        failing += [seed] if summary["violations"] else []
+    assert len(failing) <= 5
+    with known_breach():
+        assert not failing
 
 
 @pytest.mark.parametrize("node, tick_ms", [("fc-b", 270), ("fc-a", 277.5)])
