@@ -89,19 +89,85 @@ A sensor on the other cable lost its membership, and so never did. The checker b
 A fix may excuse only a node that has delivered nothing on time since those cuts, and only for those 20 ms. To excuse every node would hide a slow removal.
 
 That is now built. A message of any class, delivered on time after the cuts have ended, ends a node's excuse. That is stricter than the grace after a cut, which only a new message of the most urgent class ends.
-
-## Still open
-
-- The rows above that are marked open or refused.
-- Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
-- A history does not show `on_command` or `on_gap`. The checker works them out from the reports, and only tests with programs see the calls.
-- A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.
-- `latest-stale` excuses a stream's last message if a retention limit has dropped it. The promise of Retention does not.
+As first built it still excused the whole group, if that delivered nothing. The second reading, below, found that.
 
 ## Changed after that reading
 
 | test | change | why |
 | --- | --- | --- |
-| `campaign.seed-140` | Marked `over_ceiling`: its slowest accept takes 410 ms, against a ceiling of 272. | A regression, first seen after the refill's claims were merged. It is not traced, and no kept data is known to pay for it. |
+| `campaign.seed-140` | Marked `over_ceiling`: its slowest accept takes 410 ms, against a ceiling of 272. | A regression, first seen after the refill's claims were merged. It is not traced, and no kept data is known to pay for it. Refused, and **open**. |
 | `test_a_wider_protect_does_not_reach_back…` | Two disks are replaced in turn, in place of one. | It needs excused refusals, and one swap no longer causes any. Its assertions are the same. |
 | `test_a_sensor_fits_its_memory` | The budget for flash rose from 72,600 to 73,600 bytes. | The log's fixes take it to 73,135. |
+
+## The second reading
+
+Another model, which also wrote none of the changes, read the tests and checks that changed after c0aa38af. "Before" below means that commit.
+
+### The checker, its labels and the gateways
+
+The reader doctored true histories, or flew small vehicles, and gave them to the builds from before and after.
+
+| finding | ruling | now |
+| --- | --- | --- |
+| After a crosswise cut of 3 ms, every node installs a view 38.5 ms after a crash. Nobody loses its membership, and the checker passes that. | Refused. The promises let a node fall out, and give the group no more time. | Caught. A node is excused only if most computers have the view, and for 20 ms. |
+| After a full receive queue, every stream is told the controller's whole count. One that lost none of its 4 frames is told of 70. It was 1 before. | Refused. A false gap is a wrong answer. | It is told of none, and others of 3 for 2 and of 70 for 68. It is still an estimate, and a known issue. |
+| A loss inside the limits is labelled as one that no design could prevent, if two disks are swapped 3 s later without harm. | Refused. A loss is dated at the run's end, so the label could not tell which came first. | That label is gone. |
+| Accepts that are late only for syncs of 60 ms are labelled `vehicle-does-not-fit`. With 5 ms the vehicle passes. | Refused. | Late accepts no longer get it. |
+| The last 160 bit times before a fate is told do not count as idle. | Granted. A frame may be on the cable, and no promise gives that time. Writes that were put off by 1.4 to 2.4 ms got the same verdicts as before. | |
+| The end of a segment's run ends a command's timeout. | Granted. A run goes on for 1 s at most. On an idle segment, a false `dropped` is still caught if the command came 0.3 ms before that end. It passes if the command came after it. | |
+
+The other labels were only read. Each needs its mechanism at the time of the breach, but a second cause at that time would get the label too.
+
+### The two slow starts
+
+Both `slow-start` runs are now marked as losing 45 messages, past a stated limit. That limit is one of the four: at most f disks are lost or old at once.
+Of seeds 1 to 30, 19 lose data both before and after, and all of those are past the limit. **The marks are granted.**
+
+They were refused as the only test, since nothing then held that input to the promise. More seeds showed that it breaks the promise, and did before.
+
+| `slow-start-of-a-short-refill`, seeds 1 to 120 | lose data | inside the limits |
+| --- | --- | --- |
+| Before | 87 | 7 |
+| With assents | 95 | 4 |
+| With the refill in chunks, which is not merged | 89 | 7 |
+
+That is now the known issue `short-refill-starts-late`, with an expected failure over those seeds. After 30 seeds the reader had blamed the chunks for it, wrongly.
+
+### What the assents cost
+
+No promise grants any row here. The marks report these failures, and excuse none.
+
+| change | ruling | now |
+| --- | --- | --- |
+| The guarded babbler's test also expects missed deadlines. | Refused. Within the bound, 5 of 20 seeds fail, for 1. The test stopped at the first, which hid refusals on seed 14 and an attitude message of 2.94 ms on seed 16. | It flies all 20, names the refusals and allows 5. The fault is **open**. |
+| Brief cuts with slow software are an expected failure. | Refused. Within the bound, 4 of 8 seeds fail, for none. | **Open** |
+| `flickering-buses` is an expected failure. | Refused. No promise excuses that restart. Its author counts 19 to 23 in 90 seeds, for 12. | **Open** |
+| Two `over_ceiling` marks rose: from 483 breaches to 550, and from 2,381 µs to 2,506. | Refused. | **Open** |
+| The ceiling of `swaps-new-disk-flaps-slowly` itself rose from 283 ms to 327. | Refused. A ceiling is never raised. | It is 283 again. The run is `over_ceiling`, and **open**. |
+| New lines for `stale-commit-spoils-a-hold-back`, `swaps-last-holder-flaps`, `flickering-links`, `stalled-leaders`, seed 124 and the aimed `questions-starve-the-refill` | Refused. [Their author's counts](assents.md#what-the-merge-found) suggest chance, and were not repeated. | **Open** |
+| A sensor's budget for flash rose from 73,600 to 74,400 bytes. | Gentler. No promise sets it. | It stands. |
+| `crosswise-links` need no longer reach a mismatch. | Gentler in what it covers. Every promise is still checked, and other runs reach that path. | It stands. |
+| The probes' default fell from 60 disputes to 40, which was not listed. | Refused. | It is 60 again. |
+| The probes excuse an objection that is lost to an outage, a long burst or an unguarded babbler. | No gentler than before. Agreement grants none of it, so it is a miss. | **Open** |
+
+### The rest of that reading
+
+| change | ruling and why |
+| --- | --- |
+| The test of addresses | Its first form is back, byte for byte. |
+| A state failure's text, the meter's path, the new frame `hold`, and the index of bugs | As strict. |
+| The share of a run that was flown leaves out every stretch without a quorum. | Stricter. |
+| The campaigns' generators | By reading, they draw what they drew. Aimed faults are an addition. |
+| Re-aimed mutants | As strict by reading. They were not run. |
+| Not merged: the checker's rules for a stream's last message | Stricter. They compare positions and not contents, and the last check skips a run that began before 0.8.0. |
+| Not merged: the tests of the refill in chunks | As strict, or gone with their mechanisms. One crash moves by 100 ms, since a restart with a blank disk now takes up to 141 ms, for 35. That keeps the promise, and is a cost. |
+
+## Still open
+
+- The rows above that are marked open or refused.
+- Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
+- After a fault, the checker does not notice a gap that is too large.
+- No test shows that a timely delivery ends one node's excuse after crosswise cuts.
+- A history does not show `on_command` or `on_gap`. The checker works them out from the reports, and only tests with programs see the calls.
+- A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.
+- `latest-stale` excuses a stream's last message if a retention limit has dropped it. The promise of Retention does not.
