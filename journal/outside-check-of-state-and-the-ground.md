@@ -30,3 +30,14 @@ Random runs found those about gateways, the endless refill and the two about fet
 - 25 aimed campaigns of ten runs on random vehicles had the same histories with branches and without.
 
 One wrong guess: `misread.py` timed its further faults by a run without them. A crash can move the objection into a later fault, which is a stated case, so such runs are now counted apart.
+
+## The last check
+
+`load.py --seed 9000000` flew 800 runs at b17035c5, after the last change to the core. The aim was 2,000, and the machine was too busy for that. One run passed a stated limit.
+They had 8.0 million accepts, 4,435 crashes and 907 power cycles. A state was in 250, gateways in 234, sends in 221, an age in 210 and a retention limit in 101.
+
+- **Retention dropped a stream's last message in 21 of those 101.** That part is not merged. Nothing else that was accepted was lost, and no program was told anything wrong.
+- The judge of gaps raised one false alarm (seed 9000430). Nodes were killed before the first view, so vehicle time began 217 ms late. The program was told of 280 readings for 220. That judge is not mended.
+- Kestrel's own checker failed 30 runs, 26 of them on unproved vehicles. It found missed times and refusals, one needless restart, and two commands `dropped` or `uncertain` without need. None was traced.
+- In three runs a fetch stood still to the end, and in one of those a replica on a sensor never came into step. They were not traced either.
+- `misread.py` got no wrong bytes in 683 runs. In 21 more an outage drove the sender's stock adapter bus-off, which is a stated case, and two of those delivered wrong bytes.
