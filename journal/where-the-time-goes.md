@@ -54,3 +54,39 @@ A typical attitude message is delivered everywhere in 0.73 ms of bus time, and t
 1. With few cores they are busy, and half of that is the kernel's. Give them fewer and cheaper turns: over half of all turns are idle wakes.
 2. With many cores the disk is the limit. A hundred vehicles wrote 2.6 GB in 609,000 requests, and **read 5.8 GB** in 79,000. With the disks in memory the same job is 2.4 times as fast.
 3. One vehicle uses one core, however many are idle.
+
+## After the first speed work
+
+**The question for a borrowed machine.** Is the table different with fewer turns, and with one vehicle on several cores?
+
+This is the trained build of b17035c5. **The node was half as fast as the first:** one process had 1.78 s of user time (1.74 to 1.90), where the first had 0.94. So compare the ratios and shares, and not the seconds.
+Syncs and switches were not timed again. The limit takes the first node's, scaled by that factor of 1.9, for 149,000 turns and 59,000 returns: 3.3 s a vehicle.
+
+| | **20 on 4 cores** | 20 on 20 cores | 100 on 31 cores |
+| --- | --- | --- | --- |
+| took | 29.6 (27.4 to 31.1, three runs) | 9.2 | 53.0 |
+| limit | 16.4 | 3.3 | 10.6 |
+| took ÷ limit | 1.8 | 2.8 | 5.0 |
+| start-up | 0.57, 0.75, 0.86 | 0.18, 0.20, 0.21 | 1.19, 1.65, 2.12 |
+| flight and verdict | 28.7, 29.3, 29.5 | 6.7, 7.0, 9.1 | 50.5, 52.5, 52.9 |
+| long tail | 0.2 | 2.1 | 0.5 |
+| cores, until 90%: computing; kernel | 57%; 40% | 47%; 34% | 25%; 28% |
+| idle, with the disk busy; idle otherwise; taken by the host | 1%; 1%; 1% | 7%; 7%; 5% | 25%; 1%; 21% |
+| vehicles wait for: a core; a sync; a node | 76%; 0%; 5% | 0%; 9%; 23% | 16%; 39%; 16% |
+
+One vehicle with idle cores took 4.4 s (4.1 to 4.7). The attitude messages' times are as before.
+
+- There are a quarter fewer turns, and the kernel's share on four cores has fallen from 50% to 40%. The limit has fallen with them, so the job is no nearer to it.
+- **The long tail on twenty cores is still there,** although a fleet's last vehicle now trades cores with its first. That vehicle again had no more turns than the others, and waited for its nodes for 40% of its time.
+- A large fleet still waits for the disk. Nothing was done about its reads.
+
+On one quiet machine, 0.7.0 and this build took turns, three times each. These are seconds, in the order of the runs.
+
+| | 0.7.0 | b17035c5 |
+| --- | --- | --- |
+| A process per node, one core | 2.91, 2.85, 3.07 | 2.52, 2.94, 2.76 |
+| One process, one core | 1.26, 1.20, 1.59 | 1.20, 1.35, 1.53 |
+| A process per node, four cores | 2.83, 3.32, 3.10 | 1.75, 1.81, 1.94 |
+| 20 vehicles on four cores | 14.4, 16.3, 16.7 | 13.3, 16.8, 15.2 |
+
+Only the gain on four cores, of 1.7, is outside the noise.
