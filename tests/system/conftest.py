@@ -1,5 +1,6 @@
 """Fixtures for the tests that drive the built program. KESTREL names another build of it."""
 
+import collections
 import contextlib
 import fcntl
 import itertools
@@ -41,8 +42,19 @@ def shared_work(item):
     return next((f"{item.path.stem}.{each.argname}" for each in fixtures if each.scope == "module"), None)
 
 
+def interleaved(items):
+    """Each folder is spread over the whole run. Tests of one kind wait alike, or contend for one thing."""
+    folders = collections.defaultdict(list)
+    for item in items:
+        folders[item.path.parent].append(item)
+    places = {item: index / len(kind) for kind in folders.values() for index, item in enumerate(kind)}
+    return sorted(items, key=places.get)
+
+
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("loadgroup", False):  # which keeps together those that share a fixture
+        items[:] = interleaved(items)
     for item in items:
         if item.get_closest_marker("xfail"):
             raise pytest.UsageError(f"{item.nodeid}: {NO_XFAIL}")
