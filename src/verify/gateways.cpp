@@ -205,7 +205,7 @@ void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
     if (command == segment.commands.end() || command->position != position) continue;
     command->late |= entry.late;
     if (entry.late) segment.errors.add(at);
-    if (!command->sent) command->given = at;
+    if (!command->sent()) command->given = at;
   }
 }
 

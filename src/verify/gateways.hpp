@@ -82,11 +82,12 @@ class Gateways {
     Nanos given{};
     Nanos busy_before{};  // Segment::busy
     Nanos passed_over{};  // for so long the segment was idle, though nothing kept it back
-    bool late = false;    // at some gateway
-    bool sent = false;
+    Nanos sent_at = kNever;
+    bool late = false;  // at some gateway
     bool overtaken = false;
 
-    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, late, sent, overtaken);
+    [[nodiscard]] bool sent() const { return sent_at != kNever; }
+    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, sent_at, late, overtaken);
   };
   // The commands that make one and the same frame, which the segment cannot tell apart.
   struct Tally {
@@ -202,6 +203,7 @@ class Gateways {
   void settle(Segment& segment, record::Position through, vehicle::Fate fate, Nanos at);
   void settle(Segment& segment, const Command& command, vehicle::Fate fate, Nanos at);
   [[nodiscard]] bool had_its_chance(const Segment& segment, const Command& command) const;
+  static void pass_write_on(Segment& segment);
   void note_idle(Segment& segment, Nanos until);
   void check_wait(Segment& segment, const Command& command);
   void forget_tallies(Segment& segment);

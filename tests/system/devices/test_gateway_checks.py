@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from pair import ONCE, PAIR, SPEED, TORQUE, delivered, fates, fault, frames, scenario
+from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, delivered, fates, fault, frames, scenario
 
 KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
 
@@ -274,6 +274,16 @@ def test_the_checker_catches_a_command_that_waits_on_an_idle_segment(fly, checks
     next(line for line in history if line["ev"] == "frame")["t"] += 5000
     for line in history:
         line["t"] += 5000 if line.get("stream", "").startswith("wheels.report") else 0
+    assert checks_failed_by(history) == {"command-lost"}
+
+
+def test_the_checker_counts_no_write_for_an_equal_command_that_a_takeover_left_out(fly, checks_failed_by):
+    pause = 'kind = "pause", node = "gw-a", at_ms = 100, for_ms = 26'
+    history = fly(STEPS + "period_ms = 5, burst = 2, repeat = true", pause, duration_s=0.6)
+    written = frames(history, "201")
+    assert len(written) < len(delivered(history, "torque"))
+    assert checks_failed_by(history, status=0) == set()
+    history.remove(next(line for line in history if line["ev"] == "frame" and line["t"] > 450_000))
     assert checks_failed_by(history) == {"command-lost"}
 
 
