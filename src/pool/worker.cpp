@@ -377,7 +377,8 @@ class Worker {
     } catch (const Refused& error) {
       job.copy.clear_if_unused();
       const std::lock_guard lock(mutex_);
-      refuse(job, error.what());
+      // A refusal is of one posting, and the next may ask for less.
+      if (posting.queue == job.posting.queue) refuse(job, error.what());
     } catch (const Unavailable&) {
       std::this_thread::sleep_for(kEmptyQueuePause);
     } catch (const LetGo&) {
