@@ -279,7 +279,7 @@ def test_the_checker_catches_a_command_that_waits_on_an_idle_segment(fly, checks
 
 def test_the_checker_counts_no_write_for_an_equal_command_that_a_takeover_left_out(fly, checks_failed_by):
     pause = 'kind = "pause", node = "gw-a", at_ms = 100, for_ms = 26'
-    history = fly(STEPS + "period_ms = 5, burst = 2, repeat = true", pause, duration_s=0.6)
+    history = fly(STEPS + "period_ms = 20, offset_ms = 1, burst = 3, repeat = true", pause, duration_s=0.6)
     written = frames(history, "201")
     assert len(written) < len(delivered(history, "torque"))
     assert checks_failed_by(history, status=0) == set()
