@@ -158,6 +158,11 @@ void Gateways::follow_log(Nanos overdue) {
     for (Segment& segment : segments_) {
       if (is_newest && next.entry.is_view()) {
         segment.served = plan_of(segment).first_in(next.entry.members()) != kNoNode;
+        // One that is cut off or babbles may never learn of its removal.
+        for (std::size_t station = 0; Gateway & gateway : segment.gateways) {
+          if (!contains(next.entry.members(), plan_of(segment).gateways[station++]))
+            gateway.member_since = kNever;
+        }
         if (restarts) segment.outage.add(next.at);
         if (restarts || !segment.served) settle(segment, next.position, vehicle::Fate::uncertain, next.at);
       }

@@ -287,6 +287,21 @@ def test_the_checker_counts_no_write_for_an_equal_command_that_a_takeover_left_o
     assert checks_failed_by(history) == {"command-lost"}
 
 
+@pytest.mark.parametrize(
+    "faults",
+    [
+        ['kind = "split", bus = "both", side = ["fc-c"], at_ms = 59.738'],
+        [
+            'kind = "babble", node = "gw-a", at_ms = 16',
+            'kind = "crash", node = "gw-b", at_ms = 150, restart_after_ms = 193',
+        ],
+    ],
+)
+def test_the_checker_asks_no_gap_of_a_gateway_that_never_learns_of_its_removal(simulate, tmp_path, faults):
+    summary = simulate(PAIR, scenario(tmp_path, *faults, duration_s=0.4))
+    assert any(one["crossed"] + one["in_gaps"] < one["offered"] for one in summary["crossings"])
+
+
 def test_the_checker_catches_a_drop_though_the_standby_could_write(fly, checks_failed_by):
     history = fly(TORQUE + RARE, DEAD, duration_s=0.4)
     next(line for line in history if line["ev"] == "fault").update(kind="link_down", node="gw-a")
