@@ -122,12 +122,20 @@ void Gateways::judge(bool at_end) {
   }
 }
 
+bool Gateways::serves(const Segment& segment, StreamId stream) const {
+  const vehicle::Mapping* mapping = plan_of(segment).mapping_of(context_->vehicle.original(stream));
+  return mapping != nullptr ? !mapping->command : plan_of(segment).has_report(stream);
+}
+
 void Gateways::take(const record::Event& event) {
   pass_time(event.at);
   for (Segment& segment : segments_) {
     const std::optional<NodeId> station = plan_of(segment).station_of(event.node);
     if (!station) continue;
     if (event.kind == record::EventKind::submit) check_pace(segment, *station, event);
+    // Timeliness judges the refusal itself. Readings are held up and lost behind it, and told as gaps.
+    if (event.kind == record::EventKind::refuse && serves(segment, event.stream))
+      segment.outage.add(event.at);
     if (event.kind != record::EventKind::excluded) continue;
     segment.gateways[*station].member_since = kNever;
     segment.outage.add(event.at);

@@ -162,6 +162,8 @@ class Gateways {
 
   void start_afresh();
   void pass_time(Nanos now);
+  // Whether a gateway submits that stream for that segment.
+  [[nodiscard]] bool serves(const Segment& segment, StreamId stream) const;
   void take(const record::Event& event);
   void take(const record::Delivery& delivery);
   // As far as it has no hole, or the lines after that are so old.
