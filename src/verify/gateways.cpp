@@ -135,7 +135,7 @@ void Gateways::take(const record::Event& event) {
     if (event.kind == record::EventKind::submit) check_pace(segment, *station, event);
     // Timeliness judges the refusal itself. Readings are held up and lost behind it, and told as gaps.
     if (event.kind == record::EventKind::refuse && serves(segment, event.stream))
-      segment.outage.add(event.at);
+      segment.refused_at = event.at;
     if (event.kind != record::EventKind::excluded) continue;
     segment.gateways[*station].member_since = kNever;
     segment.outage.add(event.at);

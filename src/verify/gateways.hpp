@@ -147,6 +147,7 @@ class Gateways {
     Trouble outage{};       // of a gateway, but for a crash
     Trouble errors{};       // in single frames, and late commands
     Nanos crashed_at = kLongAgo;
+    Nanos refused_at = kLongAgo;   // a reading or a report
     Nanos silenced_at = kLongAgo;  // a report could last have been held up
     Nanos busy{};                  // in all
     Nanos idle_since{};
@@ -156,8 +157,8 @@ class Gateways {
     bool served = false;  // the view has a gateway
 
     KESTREL_SAVED(id, gateways, readings, commands, tallies, set_points, newest_written, cable_fault, outage,
-                  errors, crashed_at, silenced_at, busy, idle_since, forgotten_at, burst_frames, ended_at,
-                  served);
+                  errors, crashed_at, refused_at, silenced_at, busy, idle_since, forgotten_at, burst_frames,
+                  ended_at, served);
   };
 
   void start_afresh();
