@@ -9,7 +9,7 @@ from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 COMPUTERS = ["c0", "c1", "c2"]
 STATE = {"name": "obc", "replicas": COMPUTERS, "bytes": 200, "inputs": ["command"], "class": "slow"}
 PAIR_STATE = {"replicas": ["fc-c", "gw-a"], "inputs": ["wheel.speed", "battery.charge"], "class": "telemetry"}
-# After the power cycle only c1 has the last seconds, and it goes before they are copied.
+# After the power cycle only c1 has the last seconds. It goes once the group has restarted, before they are copied.
 HOLDER_AWAY = [crash("c2", 300), fault("power_cycle", 4000, for_ms=50, disk="empty", nodes=["c0"])]
 
 
@@ -54,17 +54,17 @@ def test_no_replica_is_in_step_while_the_only_holder_of_an_input_is_away(
     simulate, vehicle, tmp_path, replicas
 ):
     path = vehicle(replicas=replicas)
-    away = simulate(path, write_scenario(tmp_path, 9, *HOLDER_AWAY, crash("c1", 4130)))
+    away = simulate(path, write_scenario(tmp_path, 9, *HOLDER_AWAY, crash("c1", 4260)))
     assert state_of(away)["in_step"] == []
     back = simulate(
-        path, write_scenario(tmp_path, 14, *HOLDER_AWAY, crash("c1", 4130, restart_after_ms=5000))
+        path, write_scenario(tmp_path, 14, *HOLDER_AWAY, crash("c1", 4260, restart_after_ms=5000))
     )
     assert (state_of(back)["in_step"], state_of(back)["doubts"]) == (replicas, 0)
     assert state_of(back)["slowest_rebuild_us"] > 5e6
 
 
 def test_patience_lets_them_go_on_and_each_is_told_even_later(simulate, vehicle, tmp_path):
-    faults = *HOLDER_AWAY, crash("c1", 4130, restart_after_ms=5000)
+    faults = *HOLDER_AWAY, crash("c1", 4260, restart_after_ms=5000)
     state = state_of(simulate(vehicle(patience_ms=500), write_scenario(tmp_path, 11, *faults)))
     assert (state["in_step"], state["doubts"]) == (COMPUTERS, 3)
     assert 500e3 < state["slowest_rebuild_us"] < 4e6

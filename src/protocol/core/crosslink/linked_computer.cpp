@@ -49,12 +49,12 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
 
 void LinkedComputer::on_chunk(const DatagramHead& head, ByteSpan chunk) {
   const Store& store = *context_.ports.store;
-  Page page(context_.plan, chunk);
+  Page page = read_chunk(context_.plan, chunk);
   const Stock had = stock_from(store, page.from);
   // A disk that fails would have to keep it all in memory.
   const bool is_wanted =
-      !page.lacks && !journal_.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
-  const bool is_new = is_wanted && scribe_.write(page) && (!had.held || had.end < page.next);
+      !journal_.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
+  const bool is_new = is_wanted && scribe_.write(page) && page.next > (had.held ? had.end : page.from);
   if (is_new) {
     marks_.hit(Mark::refill);
     unflushed_end_ = std::max(unflushed_end_, page.next);
