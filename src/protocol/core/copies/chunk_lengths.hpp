@@ -3,9 +3,11 @@
 // A disk that restarts or is cut off loses about one chunk, and each chunk costs about one frame more
 // than its entries. So the best length goes with the square root of what passes from one such *mishap* to the
 // next. It is chosen for the steadiest disk that lacks the chunk, since one new copy is what saves an entry.
+// Last copies go in short chunks all the same, since the one under way is lost for good with its holder.
 #pragma once
 
 #include "protocol/core/copies/chunk.hpp"
+#include "protocol/core/log/holdings.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -31,21 +33,23 @@ class ChunkLengths {
     for (Calm& calm : calms_) end(calm);
   }
 
-  [[nodiscard]] std::size_t bits_for(SeatSet lackers) const {
+  [[nodiscard]] std::size_t bits_for(const Need& need) const {
     std::uint32_t frames = kLeastFrames;
-    for_each_node(lackers, [&](Seat seat) {
+    for_each_node(need.lackers, [&](Seat seat) {
       frames = std::max({frames, frames_ - calms_[seat].from, calms_[seat].before});
     });
     const std::size_t calm = std::min(frames, kMostFrames) * chunk_frame_bits(context_.plan);
     std::size_t bits = kOverheadBits;
     while (bits * bits < kOverheadBits * calm) bits += bits / 8;
-    return bits;
+    const bool is_last = need.scarcity() == context_.plan.seats() - 1;
+    return is_last ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
   }
 
  private:
   static constexpr std::size_t kOverheadBits = 88;
   static constexpr std::uint32_t kLeastFrames = 32;
   static constexpr std::uint32_t kMostFrames = 4096;
+  static constexpr std::size_t kLastCopyFrames = 11;  // a chunk then ends within 2,000 bit times
 
   // These count frames.
   struct Calm {

@@ -210,7 +210,7 @@ void Copier::poll_server(Alarm alarm) {
     table_.on_limit(context_.seat, store().retained_from());
     const auto need = table_.next(standing_.present, own(), sender_.busy() ? made_ : Range{});
     if (!need) break;
-    made_ = sender_.fill(need->range, need->closed ? 0 : need->without, lengths_.bits_for(need->lackers));
+    made_ = sender_.fill(need->range, need->closed ? 0 : need->without, lengths_.bits_for(*need));
     if (made_.first < made_.end) continue;
     // The read has found damage, which calls for lists.
     table_.forget(context_.seat);
@@ -289,6 +289,8 @@ bool Copier::flows() const {
 }
 
 bool Copier::is_at_work() const {
+  // On a busy bus they may only be waiting.
+  if (need_ && flow_.flows && !flow_.has_paused()) return true;
   return context_.now < std::max(flow_.heard_at(), reporter_.reported_at()) + context_.timing.retry &&
          (need_ || flow_.flows || reporter_.last_gap() != kNoPosition);
 }

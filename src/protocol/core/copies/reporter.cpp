@@ -13,6 +13,7 @@ constexpr int kLeastUnserved = 12;
 constexpr int kLeastRepeatBits = 500;
 constexpr int kIdleBitsToRepeat = 100;
 constexpr int kMostSurveyed = 256;
+constexpr int kMostOverruled = 4;  // gaps, by one chunk
 
 // Of a kind that goes, veiled, while its node is hushed.
 constexpr Tag kReportTag{Kind::pledge, kMaxComputers};
@@ -165,10 +166,23 @@ void Reporter::on_frame(bool resumes) {
   owed_ = gap().range.first;
 }
 
+// The server has passed over a gap that it was told of, so the others may have got that while this computer
+// was away. It must then raise no alarm for them. Any that does lack it says so again.
+void Reporter::give_way(int served) {
+  if (served == 0 || context_.now < reported_at_ + context_.timing.lull) return;
+  for (int gaps = 0; gaps < kMostOverruled && gap().known > served; ++gaps) {
+    const Holdings::Outlook outlook = table_.outlook(gap_.range.first, standing_.present);
+    if (!outlook.told || (outlook.holders & flow_.servers()) == 0) return;
+    table_.on_doubt(gap_.range, standing_.present & ~own());
+    surveyed_ = false;
+  }
+}
+
 void Reporter::on_head(const ChunkHead& head) {
   needy_ |= head.without;
   if (head.from == kNoPosition || flow_.server == context_.seat) return;
   focus_ = head.from;
+  give_way(scarcity_of(head.without));
   if (stock(head.from).held) {
     if ((head.without & own()) != 0) owed_ = head.from;
     return;

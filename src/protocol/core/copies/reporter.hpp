@@ -86,6 +86,7 @@ class Reporter {
   void retell();
   void survey();
   void note_coming(Range range, SeatSet without);
+  void give_way(int served);
   void on_miss(Range missed);
   void report(Position from, std::size_t most);
   Nanos poll_repeat(bool stopped);
