@@ -20,7 +20,7 @@ A computer asks all the others, since any one of them may have been away. It tak
 
 ## Why it is not in use
 
-It is the second patch of [`experiments/chunks`](../experiments/chunks/README.md). Its own tests pass, but an outside check found two defects.
+It is the patch in [`experiments/chunks`](../experiments/chunks/README.md). Its own tests pass, but an outside check found two defects.
 
 - With a retention of 0.05 to 0.5 s and many rare streams, 7 of 150 runs break Recovery or Timeliness. The blank disk seems to ask again each time the limit moves, and the answers fill the bus.
   It should ask only for what the limit has passed since its last answer.

@@ -3,7 +3,7 @@
 // A disk that restarts or is cut off loses about one chunk, and each chunk costs about one frame more
 // than its entries. So the best length goes with the square root of what passes from one such *mishap* to the
 // next. It is chosen for the steadiest disk that lacks the chunk, since one new copy is what saves an entry.
-// Last copies go in short chunks all the same, since the one under way is lost for good with its holder.
+// Without a group, last copies go in short ones, since that under way is lost for good with its holder.
 #pragma once
 
 #include "protocol/core/copies/chunk.hpp"
@@ -33,7 +33,7 @@ class ChunkLengths {
     for (Calm& calm : calms_) end(calm);
   }
 
-  [[nodiscard]] std::size_t bits_for(const Need& need) const {
+  [[nodiscard]] std::size_t bits_for(const Need& need, bool grouped) const {
     std::uint32_t frames = kLeastFrames;
     for_each_node(need.lackers, [&](Seat seat) {
       frames = std::max({frames, frames_ - calms_[seat].from, calms_[seat].before});
@@ -41,7 +41,7 @@ class ChunkLengths {
     const std::size_t calm = std::min(frames, kMostFrames) * chunk_frame_bits(context_.plan);
     std::size_t bits = kOverheadBits;
     while (bits * bits < kOverheadBits * calm) bits += bits / 8;
-    const bool is_last = need.scarcity() == context_.plan.seats() - 1;
+    const bool is_last = !grouped && need.scarcity() == context_.plan.seats() - 1;
     return is_last ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
   }
 

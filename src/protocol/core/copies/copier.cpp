@@ -210,7 +210,8 @@ void Copier::poll_server(Alarm alarm) {
     table_.on_limit(context_.seat, store().retained_from());
     const auto need = table_.next(standing_.present, own(), sender_.busy() ? made_ : Range{});
     if (!need) break;
-    made_ = sender_.fill(need->range, need->closed ? 0 : need->without, lengths_.bits_for(*need));
+    made_ = sender_.fill(need->range, need->closed ? 0 : need->without,
+                         lengths_.bits_for(*need, standing_.grouped != 0));
     if (made_.first < made_.end) continue;
     // The read has found damage, which calls for lists.
     table_.forget(context_.seat);
@@ -288,9 +289,13 @@ bool Copier::flows() const {
   return flow_.flows && context_.now < flow_.stopped_at(3 * context_.timing.lull);
 }
 
+// This table may be wrong about the others, by chunks that only this computer has missed.
+bool Copier::is_overruled() const {
+  return need_ && !sends() && flow_.flows && !may_pass_scarce() && (need_->without & flow_.servers()) == 0 &&
+         context_.now < flow_.heard_at() + context_.timing.patience;
+}
+
 bool Copier::is_at_work() const {
-  // On a busy bus they may only be waiting.
-  if (need_ && flow_.flows && !flow_.has_paused()) return true;
   return context_.now < std::max(flow_.heard_at(), reporter_.reported_at()) + context_.timing.retry &&
          (need_ || flow_.flows || reporter_.last_gap() != kNoPosition);
 }

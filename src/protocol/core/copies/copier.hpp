@@ -63,6 +63,10 @@ class Copier {
   [[nodiscard]] bool flows() const;
   // Chunks have lately passed or been asked for, or else it has just started, and some disk may lack more.
   [[nodiscard]] bool is_at_work() const;
+  // However long ago the last passed, the bus has had no time for more.
+  [[nodiscard]] bool is_kept_off() const { return need_ && flow_.flows && !flow_.has_paused(); }
+  // A holder of what is needed most is sending entries that are not scarce, so it takes none to be.
+  [[nodiscard]] bool is_overruled() const;
   [[nodiscard]] bool has_chunks() const { return own_need_.has_value(); }
   // At most f disks have the entries that are passing, or it cannot tell.
   [[nodiscard]] bool may_pass_scarce() const { return !flow_.is_known() || leaves_few(flow_.without); }
