@@ -45,6 +45,8 @@ The steering then took that to 30, 25 and at last 16 to 18. So chunks gain nothi
 **Without a group, last copies go in chunks of about 11 frames.** Otherwise a holder that is lost took up to 5 ms of copying with it. That costs 4% of the speed, which fresh plans do not show: 22 lose against 25.
 With a group too, it lost 48 messages of Kestrel-9 in `test_the_oldest_entries_are_copied_before_the_last_disk_goes`.
 
+**Banners show a waiting computer the plan only while entries are scarce.** Beside a computer that flaps they took 7% of the refill's time on Kestrel-9.
+
 **A restart waits for 140 ms at most.** Its 100 ms for a lost disk and its 120 ms for scarce entries could follow each other, and made a rejoin late in 9 of 4,000 runs of Kestrel-9.
 
 **`swaps-new-disk-flaps-slowly`** is past the limit at 125 kbit/s, and refuses messages once the real scarcity outlasts twice the ideal one. Of its seeds 1 to 60:
@@ -65,7 +67,7 @@ Short first chunks were the first guess, and wrong. The chunks had ended the sca
 Without those rounds, a computer that had been cut off believed that the others had missed the same chunks, and claimed the bus for a second. So it now doubts that once the holder has passed over its report.
 That alone left a false claim in `swaps-nine-computers`, hence the last row. The late rejoins swing with any change: the last swap strikes in the middle of one, which then ends within a few ms of its time.
 
-Five stored runs fail anew, each by chance. In the first two the logs part before any chunk has passed.
+Five stored runs failed anew, each by chance, and the last two pass again. In the first two the logs part before any chunk has passed.
 
 | run | breach | seeds | old refill | chunks |
 | --- | --- | --- | --- | --- |

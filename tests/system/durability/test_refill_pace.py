@@ -216,16 +216,13 @@ def parts_of(kestrel, tmp_path, *arguments):
     return [(float(line[0]) / 1000, line[5]) for line in lines if line[2:5:2] == ["a", "refill"]]
 
 
-@pytest.mark.known_failure("the group first loses its log, and then takes a census of five disks: 16.4 ms")
 def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, tmp_path):
     """The sender c2 dies at 429 ms. Its disk comes back empty, which makes those entries scarce."""
     parts = parts_of(kestrel, tmp_path, *files_of("swaps-paused-holder"), "--seed", 2)
     assert [sender for at, sender in parts if at < 429][-1] == "c2"
     assert losses(summary_of(tmp_path / "run")) == []
     resumed_ms = min(at for at, sender in parts if at > 429 and sender != "c2")
-    assert resumed_ms < 447
-    with known_breach():
-        assert resumed_ms < 445
+    assert resumed_ms < 445
 
 
 def test_a_sender_that_dies_in_mid_page_is_replaced_within_16_ms(kestrel, tmp_path):

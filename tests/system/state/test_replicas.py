@@ -9,7 +9,7 @@ from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 COMPUTERS = ["c0", "c1", "c2"]
 STATE = {"name": "obc", "replicas": COMPUTERS, "bytes": 200, "inputs": ["command"], "class": "slow"}
 PAIR_STATE = {"replicas": ["fc-c", "gw-a"], "inputs": ["wheel.speed", "battery.charge"], "class": "telemetry"}
-# After the power cycle only c1 has the last seconds. It goes once the group has restarted, before they are copied.
+# After the power cycle only c1 has the last seconds. It goes after the restart, before they are copied.
 HOLDER_AWAY = [crash("c2", 300), fault("power_cycle", 4000, for_ms=50, disk="empty", nodes=["c0"])]
 
 

@@ -13,7 +13,7 @@ constexpr int kToTheEnd = 15;
 
 // Returns whether it has told just where that ends.
 bool put_run(BitWriter& out, Range run, bool held) {
-  const auto fits = [&](int bits) { return out.bits_left() >= static_cast<std::size_t>(kRunBits + bits); };
+  const auto fits = [&](int bits) { return std::cmp_greater_equal(out.bits_left(), kRunBits + bits); };
   if (!fits(0)) return false;
   const Position eras = era_at(run.end) - era_at(run.first) + (held ? 0 : 1);
   const bool crosses = era_at(run.first) != era_at(run.end);
