@@ -21,10 +21,15 @@ AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks, std::opt
     readers_.push_back({std::make_unique<DiskLog>(medium, options), part ? part->first : 0, {}, 0});
 }
 
+void AgreedLog::add_last_messages() {
+  for (Reader& reader : readers_) reader.last_messages = reader.log->last_messages();
+}
+
 // False once the disk has no more.
 bool AgreedLog::Reader::fill() {
   while (taken == ahead.size()) {
-    const auto range = log->held_from(position);
+    const auto last = std::ranges::lower_bound(last_messages, position);
+    const auto range = last != last_messages.end() ? std::optional(Range{*last}) : log->held_from(position);
     if (!range) return false;
     position = range->first;
     ahead.resize(kBlockEntries);
@@ -42,14 +47,14 @@ std::optional<LoggedEntry> AgreedLog::next() {
   for (Reader& reader : readers_) {
     if ((reader.taken != reader.ahead.size() || reader.fill()) &&
         (!found || reader.position < found->position)) {
-      found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt};
+      found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt, true};
     }
   }
   if (!found || found->position >= end_) return std::nullopt;
   for (Reader& reader : readers_) {
     if (reader.taken == reader.ahead.size() || reader.position != found->position) continue;
     const Entry& entry = reader.ahead[reader.taken++];
-    ++reader.position;
+    found->is_last_message &= reader.position++ < reader.log->retained_from();
     if (same(entry, found->entry)) {
       ++found->copies;
     } else {

@@ -10,6 +10,7 @@ struct LoggedEntry {
   Entry entry;                    // as the first disk that holds it has it
   int copies = 0;                 // disks that hold just that
   std::optional<Entry> conflict;  // what another disk holds there instead: agreement was broken
+  bool is_last_message = false;   // each of those disks has dropped what was around it
 };
 
 class AgreedLog {
@@ -18,6 +19,9 @@ class AgreedLog {
   // other segment. Throws VersionError.
   explicit AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks, std::optional<Range> part = {});
 
+  // Before the first next(): it then also gives each stream's last message, where that is below a disk's
+  // retention limit.
+  void add_last_messages();
   // The next position that any disk holds. A long message's bytes last until the next call.
   std::optional<LoggedEntry> next();
   // The highest retention limit of any disk: positions below it may be missing by the user's choice.
@@ -33,6 +37,7 @@ class AgreedLog {
     Position position = 0;  // of ahead[taken]
     std::vector<Entry> ahead;
     std::size_t taken = 0;
+    std::vector<Position> last_messages{};
 
     bool fill();
   };

@@ -32,12 +32,25 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
       date = std::max(date, disk::DiskLog(medium, {.read_only = true, .trusts_catalogues = true}).date());
     return date + std::chrono::seconds(1);
   };
+  const auto stream_ends = [disks] {
+    std::vector<record::Position> ends(kMaxStreams);
+    for (const auto& medium : disks) {
+      disk::DiskLog log(medium, {.read_only = true});
+      for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
+        const auto position = log.latest(stream);
+        if (disk::Entry entry; position && *position >= ends[stream] && log.read(*position, {&entry, 1}) == 1)
+          ends[stream] = *position + 1;
+      }
+    }
+    return ends;
+  };
   return {scan,
           (*opened)->retained_from(),
           {},
           [disks] { return disk::AgreedLog(disks).retained_from(); },
           written_until,
-          unread};
+          unread,
+          stream_ends};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {

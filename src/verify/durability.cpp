@@ -16,6 +16,8 @@ void Durability::on_holding(const record::Holding& holding, const Copies& copies
                        context_->name(holding.node), context_->vehicle.streams[stale->stream].name),
            holding.at);
   }
+  if (old_end_ != 0 && (holding.kind == dropped || holding.kind == inventory))
+    latest_.forget_below(std::min(holding.end, old_end_));
   if (holding.kind == read_back || holding.kind == fetched) {
     read_backs_.push_back(holding);
     judge_read_backs(delivered_end_);
@@ -132,6 +134,9 @@ void Durability::on_delivered(record::Position position, const record::HistoryEn
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
                            Nanos submitted) {
   if (const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention) {
+    const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(accept.at));
+    if (part != context_->parts.end() && part->second.is_before("0.8.0"))
+      old_end_ = std::max(old_end_, accept.position + 1);
     young_.add(submitted, accept.position);
     young_.forget_before(accept.at - *retention);
   }
@@ -164,6 +169,19 @@ record::Position Durability::first_promised(const RecoveredLog& log) const {
   const auto oldest = young_.first_from(until - *retention);
   const bool kept = !oldest || log.retained_earlier.value_or(log.retained_from) <= *oldest;
   return kept ? log.retained_from : *oldest;
+}
+
+void Durability::judge_last_messages(const RecoveredLog& log, record::Position dropped_to) {
+  const std::vector<record::Position>& owed = latest_.ends();
+  const auto is_dropped = [&](record::Position end) { return end > old_end_ && end <= dropped_to; };
+  if (!log.stream_ends || std::ranges::none_of(owed, is_dropped)) return;
+  const std::vector<record::Position> found = log.stream_ends();
+  BlockDigests::Discrepancy lost;
+  for (std::size_t stream = 0; stream < owed.size(); ++stream) {
+    if (is_dropped(owed[stream]) && found[stream] < owed[stream] && lost.count++ == 0)
+      lost.first = owed[stream] - 1;
+  }
+  report(Promise::durability, "lost", lost, "the disks lack a stream's last message, which was accepted");
 }
 
 void Durability::finish(const RecoveredLog& log) {
@@ -206,6 +224,7 @@ void Durability::finish(const RecoveredLog& log) {
   }
   report(Promise::durability, "lost", accepted_.missing(promised_from),
          "the disks lack the message that was accepted");
+  judge_last_messages(log, promised_from);
   if (accepted_.missing(promised_from).count == 0) context_->verdict.uncompared = accepted_.uncompared();
   report(Promise::durability, "hole", holes, "the disks lack what was delivered before an accepted message");
   report(Promise::durability, "changed", accepted_.changed(),

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "record/events.hpp"
 
@@ -22,6 +23,8 @@ struct RecoveredLog {
   std::function<Nanos()> written_until{};
   // A scan has met read errors, which may pass.
   std::shared_ptr<const bool> unread{};
+  // By stream: just after the last of its messages that some disk can read, or 0.
+  std::function<std::vector<record::Position>()> stream_ends{};
 };
 
 }  // namespace kestrel::verify

@@ -275,13 +275,13 @@ TEST_F(Latest, IsRightWhicheverReadsFailAsThePageIsWritten) {
   EXPECT_GE(struck, 128);
 }
 
-TEST_F(Latest, IsProvisionalIfRetentionDropsAStreamMeanwhile) {
+TEST_F(Latest, IsWholeAndFinalIfRetentionPassesAStreamMeanwhile) {
   meanwhile([&](Seat /*seat*/) {
     for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(sample);
   });
   const Answer answer = fetch_latest();
-  EXPECT_EQ(answer.provisional, 0);
-  EXPECT_THAT(answer.positions, ElementsAre(sample));
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
 }
 
 TEST_F(Latest, IsNotTakenFromAPageThatWasWrittenBeforeTheCall) {

@@ -37,7 +37,8 @@ bool Courier::divert(SeatSet heard) {
 
 std::size_t Courier::write_answer(Seat asker, const Ask& ask, std::span<std::uint8_t> room) const {
   const Plan& plan = context_.plan;
-  return write_page(plan, *context_.ports.store, {}, plan.computers[asker], ask, room);
+  const Lister keeper{{.heritage = heir_.heritage(kAllSeats)}};
+  return write_page(plan, *context_.ports.store, keeper, plan.computers[asker], ask, room);
 }
 
 void Courier::on_ask(const DatagramHead& head, ByteSpan body) {

@@ -7,18 +7,20 @@
 #include "protocol/core/crosslink/datagram.hpp"
 #include "protocol/core/crosslink/link_timing.hpp"
 #include "protocol/core/log/fetcher.hpp"
+#include "protocol/core/log/heir.hpp"
 
 namespace kestrel::protocol::core {
 
 class Courier {
  public:
   Courier(Context& context, const LinkTiming& timing, DatagramPort& port, Transmitter& transmitter,
-          Fetcher& fetcher, Arena& arena)
+          Fetcher& fetcher, const Heir& heir, Arena& arena)
       : context_(context),
         timing_(timing),
         port_(port),
         transmitter_(transmitter),
         fetcher_(fetcher),
+        heir_(heir),
         room_(arena.take<std::uint8_t>(DatagramPort::kBodyBytes)) {}
 
   // As the stack acts, before the Fetcher is polled: gives it the page that has come.
@@ -44,6 +46,7 @@ class Courier {
   DatagramPort& port_;
   Transmitter& transmitter_;
   Fetcher& fetcher_;
+  const Heir& heir_;
   std::span<std::uint8_t> room_;
   std::size_t size_ = 0;  // of the page in it
   Ask ask_;

@@ -19,7 +19,7 @@ class LinkedComputer : public Computer, public LinkEnd {
       : Computer(plan, self, ports, arena),
         port_(plan, arena),
         atlas_(plan, arena),
-        courier_(context_, timing_, port_, transmitter_, fetcher_, arena) {}
+        courier_(context_, timing_, port_, transmitter_, fetcher_, heir_, arena) {}
 
   void connect(CrossLink& link, std::int64_t bits_a_second) final;
   void on_datagram(Nanos now, ByteSpan datagram) final;
