@@ -44,14 +44,30 @@ So a receipt also names the one before it, which the accept of the last part has
 | Every replica may as well rebuild at once. | On Kestrel-9 a replica with a blank disk took the little time that a refill leaves for fetches. The rebuild took 7.5 s, and 1.55 s without that replica. | One that needs much from the bus waits for ten rejoin times, if another replica is a computer. |
 | A computer with no receipt needs much from the bus. | If the first era is not the first number, no disk has position 0, and all three waited 5 s. | A closed hole at 0 will do. |
 | Windows can step from era to era. | An era begins up to 2²⁸ positions into its range. | A window ends where the own disk's closed hole does. Without a disk it first makes sure of the newest receipt. |
-| The program and the replica can take turns at the fetch. | No fetch can be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
+| The program and the replica can take turns at the fetch. | No fetch could be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
 | `marshal` refuses what it cannot restore. | It makes two lists of a shared one, and `bytes` of a `bytearray`. After a power cycle all replicas were wrong alike. | Each save walks the state, and names what would change. `pickle` keeps those, but gives unequal bytes for equal states. |
 
-## Not built: a replay of chosen streams
+## A replay of chosen streams
 
-A replica that is no computer still reads every stream. The filter belongs in `write_entries`, which has one for `Query::own`. But all eight codes of a query are taken, and an ask has no spare bit.
-The design: let a `Query::own` with a rider name a state, keep a bit for each state in `StreamPlan`, and give such pages only to their asker. A page already says how far it has looked, so the replayer's proof of holes stands.
-The rebuilder would then need to be told that skipped positions are no holes. The same change should let a fetch be called off, and let `fetch_latest` begin at the first receipt's stream.
+A replica that is no computer read every stream, so on a bus with less spare time than load it never caught up. An ask is one full frame, and has no room for a set of streams.
+
+| how the server learns the choice | |
+| --- | --- |
+| The ask names a state, and the plan has a bit for each. | Enough for replicas, but programs could not choose. |
+| A mask of 48 bits, over the streams' numbers modulo 48. | One frame. But a state has a dozen streams, so a quarter of a large vehicle's traffic would pass too. |
+| One choice on each computer, told before each ask. | Two askers would keep overwriting each other's. |
+| **Each computer keeps each node's, and a page bears its digest.** | Chosen. Nothing needs to be acknowledged: a wrong digest makes the asker tell it again. It costs a computer one bit for each node and stream. |
+
+The frame's code had a bit that only offers used, which makes room for more queries. So no other frame changed.
+The link and a computer's own disk are fast enough to send everything, and the asker leaves out the rest.
+
+The rebuilder could no longer tell a hole from the positions that it was given. A provisional answer does not say either, since entries on too few disks can be applied. So the replayer says where its first unproved hole was.
+
+A replay can now be called off, and that made the growing windows needless. The rebuilder asks once for what is near, and then for all the rest. It calls that off when its backlog is full.
+A program's replay is called off for a rebuild, and goes on afterwards from its last entry. The program sees one answer.
+
+The checker does not know the stream of each old position, so it compares the entries of such a replay and cannot tell that one is missing. It does judge the state that is built from them.
+[The sweep of last messages](../experiments/last-messages/README.md) judges programs' replays.
 
 ## Judging it
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Flies vehicles with a short retention and many rare streams, and judges their last messages. See README.md."""
+"""Flies vehicles with a short retention and rare streams, and judges their last messages. See README.md."""
 
 import argparse
 import json
@@ -16,6 +16,7 @@ from typing import Any
 
 Line = dict[str, Any]
 CALM_S = 3
+NOWHERE = 2**64 - 1
 
 
 def draw_vehicle(draw: random.Random, asker: Path) -> tuple[str, list[str], list[str], str]:
@@ -23,7 +24,9 @@ def draw_vehicle(draw: random.Random, asker: Path) -> tuple[str, list[str], list
     computers = [f"c{n}" for n in range(draw.choice([3, 3, 5]))]
     slow = 10 if bus == "stock" else 1
     text = {"fd": "data_bitrate = 4_000_000\n", "sealing": "data_bitrate = 8_000_000\n"}.get(bus, "")
-    text += f"[hardware]\ndisk_retention_s = {draw.choice([0.05, 0.2, 0.5])}\n"
+    text += (
+        f"[hardware]\ndisk_retention_s = {draw.choice([0.05, 0.2, 0.5, 0.5 if bus == 'sealing' else 100])}\n"
+    )
     text += {"stock": 'adapter = "stock"\nreaction_us = 200\n', "link": "cross_link_mbit_s = 100\n"}.get(
         bus, ""
     )
@@ -94,6 +97,21 @@ def ends_on(disk: Path) -> dict[int, int]:
     return found
 
 
+def is_right_replay(answer: Line, accepts: list[Line], tally: Counter[str]) -> bool:
+    positions = [position for _, position in answer["entries"]]
+    end = min(answer["end"], answer["provisional"])
+    owed = {
+        one["pos"]
+        for one in accepts
+        if one["stream"] in answer["streams"] and answer["first"] <= one["pos"] < end
+    }
+    tally.update({"replays": 1, "messages that they owed": len(owed)})
+    is_asked = all(
+        name in answer["streams"] and answer["first"] <= at < answer["end"] for name, at in answer["entries"]
+    )
+    return is_asked and positions == sorted(set(positions)) and owed <= set(positions)
+
+
 def judge(kestrel: Path, run: Path, streams: list[str], end_s: float, tally: Counter[str]) -> list[str]:
     accepts = lines(kestrel, "history", run, "--event", "accept")
     views = lines(kestrel, "history", run, "--event", "view")
@@ -128,19 +146,22 @@ def judge(kestrel: Path, run: Path, streams: list[str], end_s: float, tally: Cou
         ]
     for node in ("c0", "n2"):
         answers = [
-            json.loads(text) for text in re.findall(r"\{.*\}\}", (run / f"logs/{node}.log").read_text())
+            json.loads(text) for text in re.findall(r"\{.*\]\}", (run / f"logs/{node}.log").read_text())
         ]
-        for answer in answers:
-            lacks = [
-                name
-                for name, at in owed(answer["asked"] - 2000).items()
-                if answer["entries"].get(name, 0) < at
-            ]
-            tally[("final" if answer["final"] else "provisional") + (" and lacking" if lacks else "")] += 1
-            if lacks and answer["final"]:
+        latest = [answer for answer in answers if "streams" not in answer]
+        for answer in latest:
+            given, is_final = dict(answer["entries"]), answer["provisional"] == NOWHERE
+            lacks = [name for name, at in owed(answer["asked"] - 2000).items() if given.get(name, 0) < at]
+            tally[("final" if is_final else "provisional") + (" and lacking" if lacks else "")] += 1
+            if lacks and is_final:
                 wrong.append(f"{node}'s final answer of {answer['asked']} lacks {lacks[:3]}")
+        for answer in answers:
+            if "streams" in answer and not is_right_replay(answer, accepts, tally):
+                wrong.append(f"{node}'s replay of {answer['asked']} is wrong")
         if is_calm and node in views[-1]["members"]:
-            if not any(one["final"] and one["asked"] > 1e6 * (end_s - 1.5) for one in answers):
+            if not any(
+                one["provisional"] == NOWHERE and one["asked"] > 1e6 * (end_s - 1.5) for one in latest
+            ):
                 wrong.append(f"{node} has no final answer in the end")
     return wrong
 

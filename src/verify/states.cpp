@@ -130,7 +130,9 @@ void States::on_in_step(const State& state, const record::Holding& line) {
   }
   if (line.first != 0 && tally.in_step == 0) {
     ++tally.rebuilds;
-    tally.slowest_rebuild = std::max(tally.slowest_rebuild, took);
+    // All come into step with one seed, in no certain order.
+    for (const auto& [node, waiting] : seen.replicas)
+      tally.slowest_rebuild = std::max(tally.slowest_rebuild, line.at - waiting.joined_at.value_or(line.at));
   } else if (line.first != 0) {
     ++tally.joins;
   }

@@ -112,6 +112,15 @@ def test_a_rebuild_takes_no_longer_on_a_long_log(simulate, vehicle, tmp_path):
     assert 0 < rebuild_us(40_500) < 2 * rebuild_us(4_500)
 
 
+def test_a_replica_without_a_disk_catches_up_on_a_bus_with_less_spare_time_than_load(
+    simulate, vehicle, tmp_path
+):
+    path = vehicle(replicas=["unit"], streams=[stream("heavy", "radio", 2.6, "slow", bytes=100)])
+    summary = simulate(path, write_scenario(tmp_path, 8, crash("unit", 1500, restart_after_ms=5000)))
+    assert summary["bus_load"]["a"] > 0.7
+    assert state_of(summary)["in_step"] == ["unit"] and state_of(summary)["slowest_rebuild_us"] < 1e6
+
+
 def test_two_states_share_a_node_and_its_fetch(simulate, vehicle, tmp_path):
     second = STATE | {"name": "payload", "replicas": ["unit", "radio"], "inputs": ["command", "other"]}
     faults = crash("unit", 1200, restart_after_ms=100), fault("power_cycle", 2700, for_ms=50)

@@ -30,8 +30,7 @@ bool Courier::divert(SeatSet heard) {
   serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);
   stage_ = Stage::asking;
   tries_ = 0;
-  // Its own disk is read no faster than another's, which leaves the processor time for the rest.
-  asks_at_ = context_.now + (ask_.server == context_.seat ? timing_.chunk : Nanos{0});
+  asks_at_ = context_.now;
   return true;
 }
 
@@ -58,11 +57,6 @@ void Courier::on_page(const DatagramHead& head, ByteSpan body) {
 Nanos Courier::poll() {
   if (stage_ != Stage::asking) return kNever;
   if (context_.now < asks_at_) return asks_at_;
-  if (ask_.server == context_.seat) {
-    size_ = write_answer(context_.seat, ask_, room_);
-    stage_ = Stage::answered;
-    return kNever;
-  }
   if (tries_++ == kTriesOnTheLink) {
     stage_ = Stage::failed;
     return kNever;
