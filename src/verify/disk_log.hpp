@@ -11,8 +11,10 @@
 
 namespace kestrel::verify {
 
-// The log on a run's disks: what `kestrel log` prints.
-RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
+// The log on a run's disks: what `kestrel log` prints. `checked` is by an earlier verdict, and may be out of
+// date.
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks,
+                      const std::optional<CheckedLog>& checked = {});
 RecoveredLog disk_log(const std::filesystem::path& directory);
 
 // A disk's entry as a record would have it.

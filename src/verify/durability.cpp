@@ -197,11 +197,24 @@ void Durability::finish(const RecoveredLog& log) {
   record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
-  fetched_.begin_scan();
-  log.scan([&](record::Position position, const record::HistoryEntry& entry) {
+  const record::Position from = log.checked.end;
+  accepted_.skip_to(from, log.checked.accepted);
+  delivered_.skip_to(from, log.checked.delivered);
+  CheckedLog note = log.to_note && log.to_note->end >= from ? *log.to_note : log.checked;
+  bool is_summed = false;
+  disk::RangeSet parts = fetched_.begin_scan();
+  parts.add({from, ~record::Position{0}});
+  log.scan(parts, [&](record::Position position, const record::HistoryEntry& entry) {
+    if (previous != position) fetched_.on_logged(position, entry);
+    if (position < from) {
+      previous = position;
+      return;
+    }
+    if (position >= note.end && !std::exchange(is_summed, true))
+      note = {note.end, note.version, accepted_.compared(), delivered_.compared()};
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;
     // The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept.
-    if (position > promised_from && previous < position - 1) {
+    if (position > std::max(promised_from, from) && previous < position - 1) {
       const bool skips = delivered_.holds(position - 1) && !accepted_.holds(position - 1);
       skipped = skips ? std::optional(position - 1) : std::nullopt;
     }
@@ -210,7 +223,6 @@ void Durability::finish(const RecoveredLog& log) {
       last_hole = *skipped;
       skipped.reset();
     }
-    if (previous != position) fetched_.on_logged(position, entry);
     previous = position;
     accepted_.compare(position, entry);
     delivered_.compare(position, entry);
@@ -232,6 +244,10 @@ void Durability::finish(const RecoveredLog& log) {
   report(Promise::agreement, "log-differs", delivered_.changed(),
          "the disks hold something other than what was delivered");
   report(Promise::agreement, "disks-differ", conflicts, "two disks hold different entries");
+  const auto is_broken = [this](Promise promise) { return context_->verdict[promise].breaches != 0; };
+  if (log.to_note && log.to_note->end != 0)
+    *log.to_note =
+        is_summed && !is_broken(Promise::durability) && !is_broken(Promise::agreement) ? note : CheckedLog{};
 }
 
 }  // namespace kestrel::verify
