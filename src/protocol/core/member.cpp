@@ -41,7 +41,7 @@ Member::Founding Member::on_founding(const can::Event& event) {
   const Era era = founded_by(context_.plan, event.frame).value_or(0);
   if (era == 0) {
     node_.guard.on_supplanted();
-    if (!node_.guard.expects_other_founding(event.at)) return {};
+    if (!node_.guard.expects_other_founding(context_.timing, event.at)) return {};
     joiner.on_other_founding(event.at);
     return {Ruling::lose};
   }

@@ -17,7 +17,7 @@ constexpr std::size_t kMostChunkBytes = 440;
 constexpr int kMarkBits = kCodeBits + 1;  // a frame's count, and whether it is the first
 static_assert(8 * kMostChunkBytes <= (kMostChunkSlots - kChunkWindow) * (64 - kMarkBits));
 
-int id_code_bits(const Plan& plan) { return plan.is_stock() ? kCodeBits : 0; }
+int id_code_bits(const Plan& plan) { return plan.lacks(Ability::send_codes) ? kCodeBits : 0; }
 
 std::size_t frames_for(const Plan& plan, std::size_t bytes) {
   return (8 * bytes - 1) / chunk_frame_bits(plan) + 1;
@@ -73,7 +73,7 @@ std::optional<unsigned> unpack(const Plan& plan, const can::Frame& frame, Payloa
   BitWriter out(share);
   out.put(word_of(frame), 64);
   out.put(more >> 1, static_cast<int>(bits - 64));
-  return code_of(frame, plan.is_stock()) << 1 | (more & 1);
+  return code_of(frame, plan.lacks(Ability::send_codes)) << 1 | (more & 1);
 }
 
 }  // namespace
@@ -175,7 +175,7 @@ std::uint32_t ChunkSender::sent() const {
 void ChunkSender::offer_frames() {
   const Plan& plan = context_.plan;
   const int offers =
-      mailboxes_for_a_refill(plan) > 2 ? std::clamp(transmitter_.slow_mailboxes(), 2, kMostOffers) : 2;
+      plan.timing.policy.refill_mailboxes > 2 ? std::clamp(transmitter_.slow_mailboxes(), 2, kMostOffers) : 2;
   const std::size_t size = plan.framing.fd() ? plan.framing.max_bytes : 0;
   for (int i = 0; i < offers && next_ != end_ && next_ - sent() < kChunkWindow && !train_.rests(); ++i) {
     if (transmitter_.has({Kind::refill, i})) continue;

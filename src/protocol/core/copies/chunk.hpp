@@ -28,13 +28,6 @@ struct ChunkHead {
 // That each of its frames carries.
 std::size_t chunk_frame_bits(const Plan& plan);
 
-// With fewer, a refill would leave the bus idle for long while its software reacts.
-inline int mailboxes_for_a_refill(const Plan& plan) {
-  const Timing& timing = plan.timing;
-  if (plan.is_stock() || timing.reaction > 4 * timing.frame) return 1;
-  return timing.reaction > timing.frame * 3 / 4 ? 3 : timing.reaction > timing.frame / 5 ? 2 : 1;
-}
-
 class ChunkSender {
  public:
   ChunkSender(Context& context, Transmitter& transmitter, Arena& arena);

@@ -20,7 +20,7 @@ class ChunkLengths {
   void on_frame(bool erred) {
     ++frames_;
     for (Calm& calm : calms_) {
-      if (erred && context_.now < calm.missed_at + kRecovery / 2) end(calm);
+      if (erred && context_.now < calm.missed_at + context_.policy.rejoin / 2) end(calm);
     }
   }
   void on_blank(Seat seat) { calms_[seat] = {frames_}; }

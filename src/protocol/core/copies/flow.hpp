@@ -38,7 +38,7 @@ class Flow {
   [[nodiscard]] Nanos silent_at(Nanos silence) const {
     const Nanos left = silence - silence_;
     if (left <= Nanos{}) return kLongAgo;
-    if (context_.plan.is_stock()) return line_.idle_at() + left;
+    if (context_.plan.lacks(Ability::watch_line)) return line_.idle_at() + left;
     const can::Activity bus = context_.ports.controllers.activity(0);
     return (bus.busy ? context_.now : std::max(bus.since, heard_at_)) + left;
   }

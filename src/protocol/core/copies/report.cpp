@@ -58,7 +58,7 @@ can::Frame Report::frame(const Plan& plan, std::uint32_t id, std::uint8_t salt) 
   put_short_position(out, from);
   bool goes_on = true;
   each([&](Range run, bool held) { goes_on = goes_on && put_run(out, run, held); });
-  return plan.is_stock() ? made : plan.with_code(made, low_bits(salt, kCodeBits));
+  return plan.lacks(Ability::send_codes) ? made : plan.with_code(made, low_bits(salt, kCodeBits));
 }
 
 Report Report::read(const can::Frame& frame) {

@@ -273,8 +273,8 @@ Nanos Reporter::poll_repeat(bool stopped) {
     if (!stopped || !awaits || (untold_.exists() && vain_ >= kMostVainReports)) return kNever;
     const Timing& timing = context_.timing;
     const Nanos least = std::max(timing.lull, kLeastRepeatBits * timing.bit);
-    Nanos again =
-        reported_at_ + std::clamp<Nanos>((reported_at_ - flow_.heard_at()) / 8, least, 5 * kRecovery);
+    Nanos again = reported_at_ +
+                  std::clamp<Nanos>((reported_at_ - flow_.heard_at()) / 8, least, 5 * context_.policy.rejoin);
     // On a busy bus the answer may only be waiting.
     if (flow_.silence() >= silence_then_)
       again = std::max(again, std::min(flow_.silent_at(silence_then_ + kIdleBitsToRepeat * timing.bit),
@@ -306,9 +306,8 @@ Nanos Reporter::poll(bool outside) {
       untold_.exists() && (stopped || (flow_.is_known() && untold_.likely > scarcity_of(flow_.without)));
   const Nanos tells_at =
       is_news ? (is_first ? reported_at_ : any_reported_at_) + context_.timing.lull : kNever;
-  // A restart of the group needs all of a slow bus's time, and its hellos show the plan too.
   const Nanos shows_at =
-      outside || (is_slow(context_.timing) && standing_.grouped == 0) ? kNever : renews_at();
+      outside || (!context_.policy.reports_show_plan && standing_.grouped == 0) ? kNever : renews_at();
   if (owed_ != kNoPosition || now >= tells_at) {
     report(owed_ != kNoPosition ? owed_ : untold_.range.first, Report::kMostRuns);
   } else if (now >= shows_at) {

@@ -210,7 +210,7 @@ Lister Archivist::lister() const {
 
 // Proofs count on the mailbox that is kept for urgent frames, but there are none with fewer than three.
 bool Archivist::lends_mailbox() const {
-  return short_of_mailboxes_ && servers.refills() &&
+  return context_.policy.refill_mailboxes >= context_.plan.mailboxes && servers.refills() &&
          (context_.plan.mailboxes < 3 || (!node_.is_member() && !vote_.is_held()));
 }
 
@@ -232,8 +232,8 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
     timers.add(own_reader_.poll([this] { return lister(); }));
   if (refiller.finds_other_closings()) closer_.compare(group().seats);
   if (servers.have_work()) {
-    // On such a bus, a part after each of a snapshot's would make the rejoin late.
-    const bool eager = refiller.makes_good_a_loss() && !(is_nearly_full(context_.timing) && snapshot_passes);
+    const bool eager =
+        refiller.makes_good_a_loss() && !(context_.policy.refill_awaits_snapshot && snapshot_passes);
     const Nanos part_at = servers.poll(copies, eager, refiller.withheld());
     servers.wait_for_lull() ? timers.add_lazy(part_at) : timers.add(part_at);
   }

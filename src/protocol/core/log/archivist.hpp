@@ -107,7 +107,6 @@ class Archivist {
   Closer closer_;
   OwnReader own_reader_;
   Scrubber scrubber_{context_};
-  bool short_of_mailboxes_ = mailboxes_for_a_refill(context_.plan) >= context_.plan.mailboxes;
   SeatSet served_since_carry_ = 0;  // a snapshot
   Nanos heirs_until_ = kLongAgo;
   Position last_admission_ = 0;  // of any computer

@@ -21,13 +21,10 @@ class OwnReader {
         write_page(context_.plan, *context_.ports.store, keeper(), context_.self, ask, room);
     const Page page(context_.plan, std::span(room).first(size));
     fetcher_.on_page(context_.seat, page);
-    return reads_at_ = context_.now + (page.lacks ? Nanos{0} : kBetweenPages);
+    return reads_at_ = context_.now + (page.lacks ? Nanos{0} : context_.policy.own_page_gap);
   }
 
  private:
-  // That leaves the processor time for the rest, and is over ten times as fast as a classic bus.
-  static constexpr Nanos kBetweenPages = std::chrono::microseconds(200);
-
   const Context& context_;
   Fetcher& fetcher_;
   Nanos reads_at_ = kLongAgo;

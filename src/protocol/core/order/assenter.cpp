@@ -12,8 +12,9 @@ Nanos time_to_load_behind_a_frame(const Timing& timing) { return 2 * timing.reac
 // With prompt hardware a hold takes any arbitration that a first veto misses.
 Nanos Assenter::time_to_load() const {
   const Timing& timing = context_.timing;
-  return context_.plan.is_prompt() || context_.plan.is_stock() ? timing.reaction
-                                                               : time_to_load_behind_a_frame(timing);
+  return context_.plan.is_prompt() || context_.plan.lacks(Ability::take_back)
+             ? timing.reaction
+             : time_to_load_behind_a_frame(timing);
 }
 
 void Assenter::allow(Nanos at, Nanos time) {
@@ -25,7 +26,7 @@ void Assenter::allow(Nanos at, Nanos time) {
 // A veto waits behind whatever its adapter holds, and only an idle bus shows that all have sent that.
 void Assenter::allow_for_stuck_adapters(Nanos at) {
   const Timing& timing = context_.timing;
-  if (context_.plan.is_stock() && line_.busy_from() <= cause_at_ + timing.reaction)
+  if (context_.plan.lacks(Ability::take_back) && line_.busy_from() <= cause_at_ + timing.reaction)
     fair_from_ = std::max(fair_from_, at + timing.reaction + timing.idle);
 }
 
@@ -48,23 +49,24 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
   // With prompt hardware, the first of the proofs also calls for the second vetoes.
   if (what.kind == Kind::veto && plan.is_prompt()) proofs_ = 0;
   if (what.kind == Kind::veto) second_by_ = event.at + time_to_load();
-  if (what.kind == Kind::objection || (what.kind == Kind::veto && plan.is_stock()))
+  if (what.kind == Kind::objection || (what.kind == Kind::veto && plan.lacks(Ability::take_back)))
     return allow(event.at, time_to_load());
-  const bool is_slow = plan.is_prompt()
-                           ? what.kind == Kind::filler
-                           : what.kind != Kind::foreign && frame.base_id() >= plan.id(Kind::life);
+  const bool is_outranked = plan.is_prompt()
+                                ? what.kind == Kind::filler
+                                : what.kind != Kind::foreign && frame.base_id() >= plan.id(Kind::life);
   const Nanos longest = Payload(event.payload)
                             ? plan.timing.frame
                             : can::worst_bits(frame.size(), frame.extended) * plan.timing.bit;
   allow_for_stuck_adapters(event.at);
-  if (!is_slow || event.at - longest < fair_from_) return;
+  if (!is_outranked || event.at - longest < fair_from_) return;
   if (event.at - longest < second_by_ && veto_.awaits_second(chain_.length())) return;
   // The first proof also serves a later round, if any veto against that has had time too.
-  if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.is_stock() &&
+  if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.lacks(Ability::take_back) &&
       event.at - longest >= dispute_.waited().confirmed_at + time_to_load())
     length_ = std::max(length_, dispute_.awaited());
   // A stock adapter's timestamps show too little.
-  const bool is_unbroken = !plan.is_prompt() && !plan.is_stock() && broken_at_ <= confirmed_at_;
+  const bool is_unbroken =
+      !plan.is_prompt() && !plan.lacks(Ability::watch_line) && broken_at_ <= confirmed_at_;
   if ((proofs_ += is_unbroken ? kProofs : 1) >= kProofs) return;
   allow(event.at, plan.is_prompt() && veto_.awaits_second(length_) ? time_to_load_behind_a_frame(plan.timing)
                                                                    : plan.timing.reaction);
@@ -127,7 +129,7 @@ can::Frame Assenter::assent() const {
 void Assenter::fill(bool fills) {
   const Plan& plan = context_.plan;
   if (!fills) return transmitter_.cancel(Kind::filler);
-  const auto salt = static_cast<std::uint8_t>(plan.is_stock() ? 0 : fillers_ % 16);
+  const auto salt = static_cast<std::uint8_t>(plan.lacks(Ability::send_codes) ? 0 : fillers_ % 16);
   transmitter_.want(Kind::filler, {.id = plan.id(Kind::carry, context_.seat), .remote = true, .dlc = salt});
 }
 
@@ -163,8 +165,9 @@ void Assenter::answer_idle_objection(bool trusted) {
   } else {
     transmitter_.cancel(Kind::assent);
   }
-  const bool proves = length_ != 0 && !assents && !is_own_proof() &&
-                      (is_fair || (!plan.is_stock() && fair_from_ < context_.now + plan.answer_time()));
+  const bool proves =
+      length_ != 0 && !assents && !is_own_proof() &&
+      (is_fair || (!plan.lacks(Ability::take_back) && fair_from_ < context_.now + plan.answer_time()));
   fill(ends_round || proves);
   return length_ != 0 && !is_fair ? fair_from_ : kNever;
 }
