@@ -45,6 +45,7 @@ So a receipt also names the one before it, which the accept of the last part has
 | A computer with no receipt needs much from the bus. | If the first era is not the first number, no disk has position 0, and all three waited 5 s. | A closed hole at 0 will do. |
 | Windows can step from era to era. | An era begins up to 2²⁸ positions into its range. | A window ends where the own disk's closed hole does. Without a disk it first makes sure of the newest receipt. |
 | The program and the replica can take turns at the fetch. | No fetch could be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
+| A replay may as well survey from where it begins. | On Kestrel-9 each replica's disk ends elsewhere, so each had its own survey, in the twentieth that a refill leaves. After a power cycle with a lost disk, the slowest of 60 rebuilds took 2.73 s. | A survey begins where its era does, so one serves all: 1.69 s. |
 | `marshal` refuses what it cannot restore. | It makes two lists of a shared one, and `bytes` of a `bytearray`. After a power cycle all replicas were wrong alike. | Each save walks the state, and names what would change. `pickle` keeps those, but gives unequal bytes for equal states. |
 
 ## A replay of chosen streams

@@ -121,6 +121,18 @@ def test_a_replica_without_a_disk_catches_up_on_a_bus_with_less_spare_time_than_
     assert state_of(summary)["in_step"] == ["unit"] and state_of(summary)["slowest_rebuild_us"] < 1e6
 
 
+def test_replicas_share_their_surveys_while_a_refill_leaves_them_little_time(simulate, root, tmp_path):
+    """Each replica's disk ends at another position. Three surveys apiece took 2.7 s."""
+    keys = {"replicas": ["fc-a", "fc-b", "fc-c"], "bytes": 1024, "class": "bulk"}
+    state = STATE | keys | {"inputs": ["imu-a.accel", "wheel-1.speed", "fc-a.state"]}
+    (tmp_path / "v.toml").write_text(
+        (root / "vehicles/kestrel-9.toml").read_text() + tables("state", [state])
+    )
+    cycle = fault("power_cycle", 3550, for_ms=234, disk="empty", nodes=["fc-b"])
+    summary = simulate(tmp_path / "v.toml", write_scenario(tmp_path, 6, cycle), "--seed", 1005)
+    assert state_of(summary)["in_step"] == keys["replicas"] and state_of(summary)["slowest_rebuild_us"] < 2e6
+
+
 def test_two_states_share_a_node_and_its_fetch(simulate, vehicle, tmp_path):
     second = STATE | {"name": "payload", "replicas": ["unit", "radio"], "inputs": ["command", "other"]}
     faults = crash("unit", 1200, restart_after_ms=100), fault("power_cycle", 2700, for_ms=50)
