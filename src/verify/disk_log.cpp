@@ -15,8 +15,8 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
   return line;
 }
 
-RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks,
-                      const std::optional<CheckedLog>& checked) {
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks, const ScanOptions& options) {
+  const std::optional<CheckedLog>& checked = options.checked;
   const auto part = [](bool is_known) { return is_known ? std::optional(disk::Range{}) : std::nullopt; };
   auto opened = std::make_shared<disk::AgreedLog>(disks, part(checked.has_value()));
   const bool is_known =
@@ -35,9 +35,9 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks,
     return disk::AgreedLog(twins, part);
   };
   const auto unread = std::make_shared<bool>();
-  const auto scan = [opened, open_twin, unread](const disk::RangeSet& parts,
-                                                const RecoveredLog::Visit& visit) {
-    *unread |= scan_log(*opened, open_twin, parts, visit);
+  const auto scan = [opened, open_twin, unread, threads = options.threads](const disk::RangeSet& parts,
+                                                                           const RecoveredLog::Visit& visit) {
+    *unread |= scan_log(*opened, open_twin, threads, parts, visit);
   };
   const auto written_until = [disks] {
     std::chrono::seconds date{};

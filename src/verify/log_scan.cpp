@@ -1,7 +1,6 @@
 #include "verify/log_scan.hpp"
 
 #include <future>
-#include <thread>
 
 #include "verify/disk_log.hpp"
 
@@ -51,9 +50,9 @@ struct Lane {
 }  // namespace
 
 bool scan_log(disk::AgreedLog& log, const std::function<std::optional<disk::AgreedLog>()>& open,
-              const disk::RangeSet& parts, const RecoveredLog::Visit& visit) {
+              std::size_t threads, const disk::RangeSet& parts, const RecoveredLog::Visit& visit) {
   const std::vector<disk::RangeSet> slices = slices_of(parts, log.held());
-  const std::size_t count = std::min<std::size_t>(slices.size(), std::thread::hardware_concurrency());
+  const std::size_t count = std::min(slices.size(), threads);
   std::optional<disk::AgreedLog> second = slices.size() > 2 && count > 1 ? open() : std::nullopt;
   if (!second) {
     read(log, parts, visit);
