@@ -17,7 +17,7 @@ A message is superseded only by a later one that is synced, since one that is no
 
 ## How a disk gets those that it lacks
 
-Lists and chunks deal in ranges, and these entries are few and far apart. So they have a query of their own (`log/heir.hpp`), on the buses whatever the medium of the refill.
+Lists and chunks deal in ranges, and these entries are few and far apart. So they have a query of their own (`log/heir.hpp`).
 
 | design | result |
 | --- | --- |
@@ -54,4 +54,5 @@ An inventory tells it, so `fetch_latest` passes over a disk that is still waitin
 
 Those of the 124 that were looked into had been cut short by their node's leaving. The six are needless exclusions and restarts, and late removals, under relentless faults, as before. Most of the 26 were slow refills.
 
-The checker's ideal refill does not count last messages. So it allows less time than the interface does, which would matter once they take a good part of a second to copy.
+With 200 last messages of 256 bytes, a new disk needs 1.5 s for them on the buses. That is longer than a cross-link's promise allows, so they take the link too, and the checker counts them in the time of a refill.
+Its ideal refill does not, so it may count a disk as refilled a little sooner than the interface does.

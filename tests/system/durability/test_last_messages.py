@@ -1,11 +1,13 @@
 """A retention limit keeps each stream's last message, although its segment is long gone."""
 
 import json
+import shutil
 import struct
 import sys
 
 import pytest
 from runs import json_lines
+from sketches import stream, write_vehicle
 from test_fetching import PANEL, crash, power_cycle
 
 # It seals a segment every 3.2 s.
@@ -105,3 +107,21 @@ def test_the_checker_notices_a_last_message_that_a_limit_has_passed_and_no_answe
     kestrel("run", "vehicle.toml", *options, cwd=tmp_path, env=environment, status=1)
     verdict = json.loads(kestrel("check", tmp_path / "run", "--json", status=1).stdout)
     assert "latest-stale" in [one["check"] for one in verdict["promises"]["durability"]["first"]]
+
+
+@pytest.mark.parametrize("link, most_s", [("", 3), ("cross_link_mbit_s = 100", 0.2)])
+def test_a_new_disk_gets_many_last_messages_in_time(kestrel, tmp_path, link, most_s):
+    """They would take the whole bus for 1.3 s, which the checker must allow for."""
+    once = [stream(f"s{n}", "sensor", 100_000, "slow", bytes=256, offset_ms=10 * n) for n in range(350)]
+    head = f"[hardware]\ndisk_retention_s = 0.2\n{link}"
+    vehicle = write_vehicle(
+        tmp_path, ["a", "b", "c"], ["sensor"], stream("hot", "sensor", 1), *once, head=head
+    )
+    swaps = [crash("a", 5000, 10, "empty"), crash("b", 8000, 10, "empty")]
+    (tmp_path / "faults.toml").write_text(f"duration_s = {8 + most_s}\nfault = [{', '.join(swaps)}]")
+    kestrel("run", vehicle, tmp_path / "faults.toml", "--in-process", "--out", tmp_path / "run")
+    for other in "node-00", "node-02":
+        shutil.rmtree(tmp_path / "run/disks" / other)
+    log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
+    assert {line.get("stream") for line in log} >= {one["name"] for one in once}
+    assert next(line["pos"] for line in log if line.get("stream") == "hot") > 4000

@@ -151,13 +151,17 @@ Sleep LinkedComputer::act(Nanos now, bool callbacks) {
   return Computer::act(now, callbacks);
 }
 
-// The link's own work waits for its timer, so that it holds up no reply on the bus.
 void LinkedComputer::before_duties() {
   const bool is_changed = was_trusted_ != follower_.trusted() || was_member_ != follower_.is_member();
   was_trusted_ = follower_.trusted();
   was_member_ = follower_.is_member();
   if (is_changed) puller_.review();
-  const bool has_asked = member_.fetcher.fetching() && courier_.divert(heard());
+  take_asks();  // before a vouch is hurried, which loads whatever is wanted
+}
+
+// The link's own work waits for its timer, so that it holds up no reply on the bus.
+void LinkedComputer::take_asks() {
+  const bool has_asked = courier_.has_askers() && courier_.divert(heard());
   if (has_asked || puller_.must_be_polled()) link_timer_ = std::min(link_timer_, context_.now + Nanos{1});
 }
 

@@ -42,6 +42,7 @@ class LinkedComputer : public Computer, public LinkEnd, ComputerDuties::Link {
   };
 
   void before_duties() final;
+  void take_asks() final;
   void poll_link();
   void on_map(const DatagramHead& head, ByteSpan map);
   void on_chunk(const DatagramHead& head, ByteSpan chunk);

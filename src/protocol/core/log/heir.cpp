@@ -94,7 +94,7 @@ Nanos Heir::poll(SeatSet present, bool refilled) {
     while ((hopeful & seat_bit(server_ %= context_.plan.seats())) == 0) ++server_;
     go_to({});
   }
-  if (!asked_) ask({Query::last, server_, range_.first, probes_ ? kOnlyDigest : 0});
+  if (!asked_) ask(next_ask());
   return silent_at();
 }
 

@@ -36,6 +36,9 @@ class Heir : public Asker {
 
   // Or else it need not be polled.
   [[nodiscard]] bool has_work() const { return unasked_ != 0; }
+  [[nodiscard]] std::optional<Ask> open_ask() const {
+    return active() && asked_ ? std::optional(next_ask()) : std::nullopt;
+  }
   [[nodiscard]] Heritage heritage(SeatSet present) const;
   // It has yet to get some from those computers, or to sync them.
   [[nodiscard]] bool lacks(SeatSet present) const {
@@ -47,6 +50,9 @@ class Heir : public Asker {
   void keep(Page& page);
   void go_to(std::optional<Position> below);
   void end_walk();
+  [[nodiscard]] Ask next_ask() const {
+    return {Query::last, server_, range_.first, probes_ ? kOnlyDigest : 0};
+  }
   [[nodiscard]] Store& store() const { return *context_.ports.store; }
 
   Journal& journal_;
