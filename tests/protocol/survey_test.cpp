@@ -277,6 +277,20 @@ TEST_F(Latest, DoesNotComeFromADiskThatIsBeingRefilled) {
   EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
 }
 
+TEST_F(Latest, WaitsForAShortRefillIfEveryDiskLacksSomething) {
+  mode = order(kMode, 0b110);
+  const Position missed = order(kSample, 0b101);
+  order(kSample, 0b011);
+  sample = order(kSample);
+  run(50ms);
+  before_answer = [&, mended_at = now + 300ms](const Ask& /*ask*/) {
+    if (now >= mended_at) copy({missed, missed + 1}, 0b010);
+  };
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+}
+
 TEST_F(Latest, ComesFromAnotherDiskWhicheverByteIsFoundFlipped) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     meanwhile([&](Seat seat) { disk::flip_byte(*media.at(seat), seed); });
