@@ -90,7 +90,7 @@ class Client:
         self.own_accepts: dict[str, int] = {}
         self.working = {"0": "1", "1": "1"}
         self.fates: list[tuple[int, str, int, str]] = []
-        self.gaps: list[tuple[int, str, int]] = []
+        self.gaps: list[tuple[int, str, int]] = []  # each with the position that was delivered before it
         # Of a replica.
         self.applied: list[tuple[int, int, int]] = []
         self.states: list[tuple[int, int, int, int]] = []
@@ -241,8 +241,8 @@ class Client:
     def on_command(self, now: int, stream: str, at: str, fate: str) -> None:
         self.fates.append((now // 1000, stream, int(at), fate))
 
-    def on_gap(self, now: int, stream: str, count: str) -> None:
-        self.gaps.append((now // 1000, stream, int(count)))
+    def on_gap(self, _now: int, stream: str, count: str) -> None:
+        self.gaps.append((self.position, stream, int(count)))
 
     def on_apply(self, _now: int, at: str, before: str, after: str) -> None:
         self.applied.append((int(at), int(before), int(after)))

@@ -1,9 +1,9 @@
 """Compares each segment's cable with what the group delivered and the programs were told.
 
-It has none of the gateways' own rules, and needs readings and commands that all differ.
+It has none of the gateways' own rules, and follows each frame by its bytes. Frames too short for that are counted.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -13,6 +13,7 @@ from tables import Table
 
 # The promises give fates and gaps no time. This is far more than a takeover takes.
 PATIENCE_US = 1_000_000
+DISTINCT_BYTES = 6
 
 
 class Segment:
@@ -25,8 +26,6 @@ class Segment:
         )
         self.gateways: list[str] = segment["gateways"]
         self.patience = PATIENCE_US * (2 if self.vehicle.stock else 1) + segment["command_timeout_ms"] * 1000
-        # Programs go by vehicle time, which drifts from the history's, and jumps when the group restarts.
-        self.clock_slack = NEVER if record.restarts() else 2000 + record.end // 500
         lines = [line for line in record.segment_lines if line["segment"] == segment["name"]]
         self.frames: dict[tuple[int, str], list[Table]] = defaultdict(list)
         self.written: dict[int, tuple[Table, list[int]]] = {}
@@ -198,7 +197,11 @@ class Segment:
 
     def judge_gaps(self, name: str, client: Client, owed: list[int]) -> None:
         """From each lost reading on, it must be told of as many as were lost."""
-        gaps = [(t, count) for t, stream, count in client.gaps if stream == name]
+        # A program's clock is not the history's. So a gap is dated by the next delivery that it was given.
+        seen = self.record.seen[client.who]
+        given = [int(line[2]) for line in client.lines if line[0] == "deliver"] if client.gaps else []
+        times = [seen[position][0] if position in seen else NEVER for position in given] + [NEVER]
+        gaps = [(times[bisect_right(given, at)], count) for at, its, count in client.gaps if its == name]
         if gaps and self.faultless:
             self.findings.breach("gaps/without-a-fault", f"{client.who}: {name}")
         node, life = client.who
@@ -208,10 +211,49 @@ class Segment:
         self.findings.counts["readings owed a gap"] += len(due)
         for i, lost_at in enumerate(due):
             self.findings.tested("gaps")
-            told = sum(count for t, count in gaps if t >= lost_at - self.clock_slack)
+            told = sum(count for t, count in gaps if t >= lost_at)
             if told < len(due) - i:
                 text = f"{client.who} is told of {told} of {name}, for {len(due) - i}: {due[i : i + 6]}"
                 return self.findings.breach("gaps/untold", text)
+
+    def count_commands(self, stream: Table) -> None:
+        name, positions = stream["name"], self.positions_of(stream)
+        clients = self.clients.lives.values()
+        fates = {at: fate for one in clients for _, its, at, fate in one.fates if its == name}
+        alike = defaultdict(list)
+        for position in positions:
+            alike[self.record.delivered[position][1]].append(position)
+        for data, group in alike.items():
+            self.findings.tested("fates")
+            told, writes = Counter(map(fates.get, group)), len(self.writes(stream, group[0]))
+            tries = 1 if stream.get("if_uncertain") == "drop" or self.standby else NEVER
+            most = told["written"] + tries * (told["uncertain"] + told[None])
+            what = f"{name} '{data}' is written {writes} times for {dict(told)}"
+            if writes < told["written"] or (writes > most and not stream.get("repeat")):
+                self.findings.breach("fates/count", what)
+            if self.faultless and told["written"] < len(group):
+                self.findings.breach("fates/without-a-fault", what)
+            if self.standby and "if_uncertain" not in stream and not stream.get("repeat"):
+                if writes < len(group) and not any(map(self.record.flagged_by.get, group)):
+                    self.findings.breach("takeover/count", what)
+
+    def count_readings(self, stream: Table) -> None:
+        """For a program that is a member throughout, as is a gateway that heard the frame."""
+        name, record = stream["name"], self.record
+        steady = {one.node for one in record.memberships if one.began < 1000 and one.ended == NEVER}
+        lines = [line for (its, _), some in self.frames.items() if its == stream["can_id"] for line in some]
+        # A device's retransmission was queued when its first attempt was.
+        heard = {line.get("queued") for line in lines if steady & {*self.gateways} & {*line["heard_by"]}}
+        passed = len(self.positions_of(stream))
+        self.findings.tested("readings")
+        if passed > len(lines):
+            self.findings.breach("readings/made-up-or-twice", f"{name}: {passed} for {len(lines)} frames")
+        for client in self.clients.lives.values():
+            if client.who[0] in steady and not client.sleeps and record.quiet_from() < record.end - self.patience:
+                told = sum(count for _, its, count in client.gaps if its == name)
+                if passed + told < len(heard):
+                    say = self.findings.breach if "counter" in stream or self.faultless else self.findings.lead
+                    return say("gaps/count", f"{client.who}: {name} has {passed} + {told} of {len(heard)}")
 
 
 def judge(record: Record, clients: Clients, proved: bool) -> None:
@@ -219,8 +261,11 @@ def judge(record: Record, clients: Clients, proved: bool) -> None:
     for table in vehicle.segments.values():
         segment = Segment(record, clients, table, proved)
         for stream in segment.readings:
-            segment.judge_readings(stream)
+            (segment.judge_readings if stream["bytes"] >= DISTINCT_BYTES else segment.count_readings)(stream)
         for stream in segment.commands:
+            if stream["bytes"] < DISTINCT_BYTES:
+                segment.count_commands(stream)
+                continue
             segment.judge_writes(stream)
             for client in clients.lives.values():
                 if client.who[0] == stream["sender"]:

@@ -6,9 +6,9 @@ import json
 import sys
 from pathlib import Path
 
-import cross_link
 import diaries
 import gateways
+import refills
 import safety
 import sends
 import states
@@ -50,7 +50,7 @@ def judge(kestrel: Path, folder: Path, station: Station | None = None) -> Findin
         if station:
             station.judge(record)
         spare = 1 - max(json.loads((run / "summary.json").read_text())["bus_load"].values())
-        cross_link.judge(record, kestrel, run, log, spare)
+        refills.judge(record, kestrel, run, log, spare)
     return findings
 
 

@@ -71,7 +71,8 @@ class Trial:
             vehicles.add_fd(draw, file)
         if draw.chance(self.mix.link * self.options.link):
             file["hardware"]["cross_link_mbit_s"] = draw.one_of(100, 100, 100, 1000, 10, 4, 2, 1)
-        if draw.chance(self.mix.segments * self.options.segments) and len(file["node"]) < 30:
+        has_room = len(file["node"]) < 30 and "segment" not in file
+        if draw.chance(self.mix.segments * self.options.segments) and has_room:
             vehicles.add_segments(draw, file)
             if draw.chance(0.5):
                 vehicles.make_segments_awkward(draw, file)

@@ -116,9 +116,9 @@ class Script:
         )
         self.add(kind, at, bus="link", for_ms=round(length, 3), **fields)
 
-    def segment_fault(self, at: float, length: float) -> None:
+    def segment_fault(self, at: float, length: float, segment: Table | None = None) -> None:
         draw, length = self.draw, round(length, 3)
-        segment = draw.choice([*self.vehicle.segments.values()])
+        segment = segment or draw.choice([*self.vehicle.segments.values()])
         gateway, name = draw.choice(segment["gateways"]), segment["name"]
         devices = [device for device, its in self.vehicle.devices.items() if its == name]
         stations = devices + segment["gateways"]
@@ -239,6 +239,35 @@ class Script:
             for _ in range(draw.one_of(5, 12, 25)):
                 at += gap * draw.uniform(0.5, 1.5)
                 self.fault(kinds, at, draw.ms(0.05, gap), draw.choice(self.vehicle.computers))
+        self.outlast_faults()
+
+    def mended_refills(self) -> None:
+        """However a refill was disturbed, the run then lasts until the disk must be whole."""
+        self.span = self.draw.one_of(150, 400, 900)
+        self.draw.one_of(self.broken_refills, self.turns, self.noisy_refill, self.stray_entries)()
+        self.tail = 2500 + 4 * self.span
+
+    def noisy_refill(self) -> None:
+        """Computers miss or misread single frames of a refill, and its sender dies in the middle of one."""
+        draw, computers = self.draw, self.vehicle.computers
+        at, length = self.span, draw.ms(1, 20)
+        self.fault("swap swap power_swap", at, length)
+        for _ in range(draw.one_of(3, 10, 30)):
+            soon = at + length + draw.ms(0, draw.one_of(30, self.span))
+            some = draw.sample(computers, draw.randint(1, len(computers) - 1))
+            match draw.randrange(4):
+                case 0:
+                    again = draw.some(0.3, crash_sender=[True])
+                    again |= {"restart_after_ms": draw.ms(1, 30)} if again else {}
+                    self.add("last_bit", soon, bus="both", rejected_by=some, **again)
+                case 1:
+                    first = draw.randint(12, 80)
+                    for distance in CRC_POLYNOMIAL:
+                        self.add("flip", soon, bit=first + distance, seen_by=self.losable[:1])
+                case 2:
+                    self.add("link_down", soon, node=some[0], bus="both", for_ms=draw.ms(0.05, 2))
+                case 3:
+                    self.fault("pause crash disk_full sync_fail noise", soon, draw.ms(0.5, 30), some[0])
         self.outlast_faults()
 
     def seals(self) -> None:
@@ -364,6 +393,36 @@ class Script:
         times = [round(100 + gap * n, 3) for n in range(1, int(self.span / gap))]
         self.faults += [fault | {"at_ms": at} for fault in self.faults for at in times]
 
+    def at_a_gateways_step(self, first: int, segment: Table) -> None:
+        """Makes the faults from `first` on follow a report, a command or a reading of that segment."""
+        draw, name = self.draw, segment["name"]
+        streams = self.vehicle.streams.values()
+        own = [s["name"] for s in streams if name in (s.get("to"), self.vehicle.devices.get(s["sender"]))]
+        stream = draw.choice(draw.one_of(own, []) or [f"{name}.report@{segment['gateways'][0]}"])
+        for fault in self.faults[first:]:
+            delay = draw.ms(0, draw.one_of(0.3, 3, 12)) * (4 if self.vehicle.stock else 1)
+            fault |= {"after": {"submit": stream}, "delay_ms": delay}
+
+    def aimed_crash(self) -> None:
+        segment = self.draw.choice([*self.vehicle.segments.values()])
+        again = self.draw.some(0.7, restart_after_ms=[self.any_length()])
+        self.span = 600
+        self.add("crash", self.draw.ms(0, 300), node=segment["gateways"][0], **again)
+        self.at_a_gateways_step(0, segment)
+
+    def aimed_duels(self) -> None:
+        """A gateway's step meets faults of the segment, and of the group that carries its reports."""
+        draw = self.draw
+        for at in range(100, 1000, 450 if self.vehicle.stock else 200):
+            first, segment = len(self.faults), draw.choice([*self.vehicle.segments.values()])
+            for _ in range(draw.randint(1, 2)):
+                self.segment_fault(at, self.any_length() / 2, segment)
+            if draw.chance(0.6):
+                kinds = "majority majority power_cycle bus_down burst split last_bit sync_fail pause"
+                self.fault(kinds, at, self.any_length() / 2)
+            self.at_a_gateways_step(first, segment)
+        self.span = 1500
+
     def segment_faults(self) -> None:
         for at in self.instants(self.draw.one_of(1, 2, 3, 6, 12)):
             self.segment_fault(at, self.any_length())
@@ -428,6 +487,14 @@ MIXES = {
     "gateway-duels": Mix(Script.gateway_duels, vehicles.small, segments=1, extra_faults=False),
     "gateway-flaps": Mix(Script.gateway_flaps, vehicles.small, segments=1, extra_faults=False),
     "gateway-faults": Mix(Script.segment_faults, vehicles.small, segments=1),
+    "mended": Mix(Script.mended_refills, vehicles.roomy, link=0.15, segments=0.1),
+    "mended-lasts": Mix(Script.mended_refills, vehicles.forgetful, link=0.3, segments=0.2),
+    "noisy-refills": Mix(Script.noisy_refill, vehicles.small, link=0.15),
+    "aimed-crash": Mix(Script.aimed_crash, vehicles.small, segments=1, extra_faults=False),
+    "aimed-duels": Mix(Script.aimed_duels, vehicles.small, segments=1, extra_faults=False),
+    "crowd-quiet": Mix(Script.quiet, vehicles.crowded, extra_faults=False),
+    "crowd-crash": Mix(Script.aimed_crash, vehicles.crowded, extra_faults=False),
+    "crowd-duels": Mix(Script.aimed_duels, vehicles.crowded, extra_faults=False),
 }
 
 

@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 from record import NEVER, Entry, Record, read_log
+from tables import Vehicle
 
 
 def disk_alone(kestrel: Path, run: Path, disk: Path) -> dict[int, Entry]:
@@ -15,11 +16,15 @@ def disk_alone(kestrel: Path, run: Path, disk: Path) -> dict[int, Entry]:
         return read_log(kestrel, copy)[0]
 
 
-def time_on_the_buses(log: dict[int, Entry], slowness: float, spare: float) -> float:
+def time_on_the_buses(log: dict[int, Entry], vehicle: Vehicle, spare: float) -> float:
     """Generous: plain classic frames with a stuff bit in every eight."""
     sizes = (len(body) // 2 if stream else 8 for stream, body in log.values())
     bits = 60_000 + sum(47 * max(1, -(-size // 8)) + 8 * size for size in sizes) * 9 / 8
-    return 1_000_000 + 1.25 * bits * slowness / spare if spare > 0 else NEVER
+    copying = bits * vehicle.slowness / spare if spare > 0 else NEVER
+    if vehicle.stock:
+        # One frame in two reactions, counted as if every frame were short.
+        copying = max(copying, bits / 53 * 2 * vehicle.hardware.get("reaction_us", 1000))
+    return 1_000_000 + 1.25 * copying
 
 
 def judge(record: Record, kestrel: Path, run: Path, log: dict[int, Entry], spare: float) -> None:
@@ -28,7 +33,7 @@ def judge(record: Record, kestrel: Path, run: Path, log: dict[int, Entry], spare
     vehicle, findings, faults = record.vehicle, record.findings, record.faults
     halts = {max(record.crashes[node], default=0) for node in vehicle.computers if not record.is_member(node)}
     halted = len(halts) == 1 and not any(map(record.is_member, vehicle.computers))
-    if not vehicle.link_mbit_s or (halts and not halted):
+    if halts and not halted:
         return
     end = min(halts, default=record.end)
     faults = [
@@ -44,18 +49,23 @@ def judge(record: Record, kestrel: Path, run: Path, log: dict[int, Entry], spare
     link_works_from = max([quiet] + [fault.get("until", NEVER) for fault in record.link_faults])
     disks = {node: run / f"disks/node-{vehicle.nodes.index(node):02}" for node in vehicle.computers}
     size = max(sum(file.stat().st_size for file in disk.glob("*.klog")) for disk in disks.values())
-    crossing = 8 * size / vehicle.link_mbit_s
+    crossing = 8 * size / vehicle.link_mbit_s if vehicle.link_mbit_s else NEVER
     kept = min(end, vehicle.hardware.get("disk_retention_s", NEVER) * 1_000_000)
     if 4 * crossing <= kept and link_works_from + 1_000_000 + 10 * vehicle.sync + 2 * crossing <= end:
         promise, owed_until = "link-refill", link_works_from
-    elif not vehicle.stock and quiet + time_on_the_buses(log, vehicle.slowness, spare) <= end:
-        promise, owed_until = "link-fallback", quiet
+    elif quiet + time_on_the_buses(log, vehicle, spare) <= end:
+        promise, owed_until = "link-fallback" if vehicle.link_mbit_s else "refill", quiet
     else:
         return
     findings.tested(promise)
-    owed = [one for one in record.accepted() if one.outcome["t"] <= owed_until and one.t >= end - 0.8 * kept]
-    if not vehicle.retention:
-        owed = [one for one in record.accepted() if one.outcome["t"] <= owed_until]
+    accepted = sorted(record.accepted(), key=lambda one: one.outcome["pos"])
+    last = {one.stream: one for one in accepted}
+    owed = [
+        one
+        for one in accepted
+        if one.outcome["t"] <= owed_until
+        and (not vehicle.retention or one.t >= end - 0.8 * kept or one is last[one.stream])
+    ]
     for node in sorted(replaced):
         disk = disk_alone(kestrel, run, disks[node])
         lacking = [one for one in owed if one.position in log and disk.get(one.position) != log[one.position]]
