@@ -147,8 +147,9 @@ class Trial:
         self.flown["sends"] += commands
         script.write_text(toml(faults))
         if not part and self.file["name"] != "odd":
-            proof = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0"]
-            proved = subprocess.run(proof, capture_output=True).returncode == 0
+            proof = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0", "--json"]
+            plan = json.loads(subprocess.run(proof, capture_output=True).stdout or "{}")
+            proved, self.flown["spare"] = plan.get("schedulable", False), 1 - plan.get("load", 1)
             self.flown["proved"] = proved or (self.file["name"] == "stock" and not self.flown["awkward"])
         self.save_what_is_known()
         options = "--out", self.folder / "run", "--cores", self.draw.one_of(1, 1, 1, 2, 3)

@@ -46,6 +46,7 @@ def judge(record: Record, kestrel: Path, run: Path, log: dict[int, Entry], spare
     if not replaced:
         return
     quiet = max(fault.get("until", fault["t"]) for fault in faults)
+    so_far = {p: entry for p, entry in log.items() if record.first_at.get(p, 0) <= quiet + vehicle.rejoin}
     link_works_from = max([quiet] + [fault.get("until", NEVER) for fault in record.link_faults])
     disks = {node: run / f"disks/node-{vehicle.nodes.index(node):02}" for node in vehicle.computers}
     size = max(sum(file.stat().st_size for file in disk.glob("*.klog")) for disk in disks.values())
@@ -53,7 +54,7 @@ def judge(record: Record, kestrel: Path, run: Path, log: dict[int, Entry], spare
     kept = min(end, vehicle.hardware.get("disk_retention_s", NEVER) * 1_000_000)
     if 4 * crossing <= kept and link_works_from + 1_000_000 + 10 * vehicle.sync + 2 * crossing <= end:
         promise, owed_until = "link-refill", link_works_from
-    elif quiet + time_on_the_buses(log, vehicle, spare) <= end:
+    elif quiet + time_on_the_buses(so_far, vehicle, spare) <= end:
         promise, owed_until = "link-fallback" if vehicle.link_mbit_s else "refill", quiet
     else:
         return

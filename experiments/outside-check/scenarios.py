@@ -245,7 +245,7 @@ class Script:
         """However a refill was disturbed, the run then lasts until the disk must be whole."""
         self.span = self.draw.one_of(150, 400, 900)
         self.draw.one_of(self.broken_refills, self.turns, self.noisy_refill, self.stray_entries)()
-        self.tail = 2500 + 4 * self.span
+        self.tail = 2000 + 2 * self.span
 
     def noisy_refill(self) -> None:
         """Computers miss or misread single frames of a refill, and its sender dies in the middle of one."""
