@@ -37,6 +37,7 @@ class Fetch:
     own_accepts: dict[str, int]
     entries: list[tuple[int, Entry]] = field(default_factory=list)
     final_below: int = NEVER
+    chosen: set[str] | None = None  # of a replay of some streams
     same_era: bool = False  # its asker was a member of one era throughout
 
     def __str__(self) -> str:
@@ -99,7 +100,15 @@ class Client:
         self.doubt = NEVER
         handlers: dict[str, Callable[..., None]] = {}
         for word, now, *values in lines:
-            if self.has_left and word not in ("submit", "refuse", "replay", "latest", "end", "apply"):
+            if self.has_left and word not in (
+                "submit",
+                "refuse",
+                "replay",
+                "chosen",
+                "latest",
+                "end",
+                "apply",
+            ):
                 self.breach("leaving/callback-after-left", word)
             if word not in handlers:
                 handlers[word] = getattr(self, "on_" + word.replace("-", "_"))
@@ -198,6 +207,12 @@ class Client:
             self.fetch = Fetch(
                 self.who, kind, int(first), int(end), int(at), now // 1000, {**self.own_accepts}
             )
+
+    def on_chosen(self, now: int, first: str, end: str, at: str, began: str, *streams: str) -> None:
+        self.on_replay(now, first, end, at, began)
+        if self.fetch and began == "1":
+            self.fetch.chosen = set(streams)
+            self.all.findings.counts["replays of chosen streams"] += 1
 
     def on_latest(self, now: int, first: str, end: str, at: str, began: str) -> None:
         self.on_replay(now, first, end, at, began, "latest")
