@@ -1,6 +1,7 @@
 #include "verify/log_scan.hpp"
 
 #include <future>
+#include <utility>
 
 #include "verify/disk_log.hpp"
 
