@@ -57,6 +57,8 @@ class Rebuilder {
   }
   // It has been blocked for longer than the disks take to settle a restart.
   [[nodiscard]] bool is_stuck() const { return blocked_since_ != kNever && pause_ == kLongestPause; }
+  // It leaves the work to a replica with a better disk, for now.
+  [[nodiscard]] bool is_deferring() const { return is_deferring_; }
   [[nodiscard]] Position next() const { return next_; }
 
   // It lasts until the next work(). Call on_asked if it is granted.
@@ -92,6 +94,10 @@ class Rebuilder {
   // With every computer there, the disks settle a hole in far less.
   static constexpr int kRejoinsToSettle = 5;
 
+  Nanos defer(const Outlook& outlook) {
+    is_deferring_ = true;
+    return outlook.now + kLeastPause;
+  }
   void start_at(Position checkpoint);
   void take(Position position, const Entry& entry);
   void advance(Position to);
@@ -111,6 +117,7 @@ class Rebuilder {
   Position receipt_at_ = 0;
   Position lost_ = 0;  // one that had a receipt, and yet is not whole in the log
   Position doubt_ = kNowhere;
+  bool is_deferring_ = false;
   bool is_far_ = false;  // a near replay has not been enough
 
   std::optional<Fetch> wish_;
@@ -126,6 +133,7 @@ class Rebuilder {
 
 inline Nanos Rebuilder::work(const Outlook& outlook) {
   wish_.reset();
+  is_deferring_ = false;
   if (asked_) return kNever;
   if (disk_ != nullptr)
     for_each_receipt(state_, *disk_, [this](Position position, Receipt one) { on_receipt(position, one); });
@@ -141,7 +149,7 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (phase_ == Phase::locating && (own_from(0).first == 0 || own_hole_end(0) != 0)) start_at(0);
   const bool defers = outlook.now < outlook.defers_until;
   if (phase_ == Phase::locating) {
-    if (defers) return outlook.now + kLeastPause;  // its disk may yet show where the log begins
+    if (defers) return defer(outlook);  // its disk may yet show where the log begins
     wish_.emplace();
     return kNever;
   }
@@ -157,7 +165,7 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (outlook.now < retry_at_) return retry_at_;
   // A far replay is as long as all that has followed the checkpoint, and there may be a newer one.
   is_far_ &= own_hole_end(next_) == next_;
-  if (defers && is_far_) return outlook.now + kLeastPause;
+  if (defers && is_far_) return defer(outlook);
   const bool must_look = (is_far_ && looked_at_ < computers_since_) ||
                          (is_out_of_patience(outlook) && looked_at_ < blocked_since_);
   wish_ = (replays_ >= kReplaysBetweenLooks && !defers) || must_look ? Fetch{} : Fetch{next_window(end)};

@@ -67,7 +67,9 @@ class Replica {
   [[nodiscard]] std::optional<Fetch> wish() const { return rebuilds_ ? rebuilder_.wish() : std::nullopt; }
   [[nodiscard]] bool may_rebuild() const { return !has_state_ && author_ == 0 && (holders_ & ~me_) == 0; }
   // A long one of the program's would hold that up.
-  [[nodiscard]] bool reserves_fetch() const { return may_rebuild() && !rebuilder_.is_stuck(); }
+  [[nodiscard]] bool reserves_fetch() const {
+    return may_rebuild() && !rebuilder_.is_stuck() && !rebuilder_.is_deferring();
+  }
 
   const vehicle::State& state_;
   Keeper keeper_;

@@ -173,6 +173,24 @@ def test_a_replay_that_is_under_way_gives_way_to_a_rebuild_and_then_goes_on(kest
     )
 
 
+def test_a_program_can_fetch_while_its_replica_leaves_the_rebuild_to_another(example, fly):
+    """That one waits for a computer that is gone."""
+    edit(example / "vehicle.toml", '"fc-c"]', '"fc-c", "panel"]')
+    with (example / "vehicle.toml").open("a") as file:
+        file.write('\n[[node]]\nname = "panel"\nprogram = ["./totals.py"]\n')
+    edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
+    with (example / "faults.toml").open("a") as file:
+        file.write('\n[[fault]]\nkind = "crash"\nnode = "fc-b"\nat_ms = 2800.5\n')
+    edit(
+        example / "totals.py",
+        "    def on_in_step",
+        "    def on_view(self, view):\n        self.node.fetch_latest()\n\n"
+        "    def on_fetch_done(self):\n        print('fetched')\n\n    def on_in_step",
+    )
+    assert fly()["states"][0]["in_step"] == []
+    assert "life 2 out: fetched" in (example / "run/logs/panel.log").read_text()
+
+
 def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root, example, monkeypatch):
     monkeypatch.syspath_prepend(root / "port")
     from measure import COMPILE, HEAP_OR_EXCEPTIONS
