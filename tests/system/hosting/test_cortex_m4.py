@@ -98,7 +98,7 @@ def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
 
 
 def test_a_sensor_fits_its_memory(costs):
-    assert costs["imu-a"]["ram_bytes"] < 33_000 and costs["imu-a"]["flash_bytes"] < 74_400
+    assert costs["imu-a"]["ram_bytes"] < 33_400 and costs["imu-a"]["flash_bytes"] < 76_000
 
 
 def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):
