@@ -5,6 +5,7 @@
 #include <cmath>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <thread>
 
 #include "pool/expiry.hpp"
@@ -86,7 +87,7 @@ class Worker {
   }
 
   void run() {
-    std::vector<std::jthread> threads;
+    std::list<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
     threads.emplace_back([this] { store_outcomes(); });
     threads.emplace_back([this] { probe_disk(); });
