@@ -239,10 +239,11 @@ std::optional<ChunkReaders::Chunk> ChunkReaders::on_frame(Seat seat, const can::
   const unsigned lowest = ring.top - (kChunkWindow - 1);
   const unsigned number = lowest + (*mark / 2 - lowest) % kChunkCounts;
   const ByteSpan share = bytes_.first(slot_bytes(plan_));
-  // Unless it has come twice, frames have been missed or taken back, and what is around it is of no use.
+  // Unless it has come twice, frames have been missed or taken back. Those around it may yet be of its chunk,
+  // which the checksum will show.
   if (static_cast<int>(number - ring.top) <= 0 && (ring.filled & bit_of(number)) != 0) {
     if (std::ranges::equal(share, slot(seat, number))) return std::nullopt;
-    ring = {.top = number};
+    if (number == lowest) ring = {.top = number};
   }
   while (static_cast<int>(number - ring.top) > 0) ring.filled &= ~bit_of(++ring.top);
   ring.firsts = (ring.firsts & ring.filled & ~bit_of(number)) | (*mark % 2 != 0 ? bit_of(number) : 0);

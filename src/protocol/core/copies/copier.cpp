@@ -99,6 +99,7 @@ void Copier::begin(Seat seat, Range offered, SeatSet without) {
 void Copier::on_offer(Seat seat, const Ask& offer) {
   transmitter_.cancel(kOfferTag);
   offered_at_ = context_.now;
+  flow_.on_steering();
   flow_.on_heard();
   strays_ = 0;
   insists_ = false;
@@ -115,6 +116,10 @@ void Copier::on_offer(Seat seat, const Ask& offer) {
 
 void Copier::on_report(Seat seat, const Report& report) {
   const SeatSet sender = seat_bit(seat);
+  flow_.on_steering();
+  // Its sender has seen a silence that the frames alone may not show yet.
+  has_company_ |= !report.holds && sender != own() &&
+                  context_.now > flow_.heard_at() + 2 * context_.timing.frame + context_.timing.reaction;
   if (report.lost) table_.on_lost(seat);
   // Its sender could no longer take it back when the last chunk ended.
   const bool is_late = context_.now < passed_at_ + context_.timing.reaction + context_.timing.frame;
@@ -155,6 +160,7 @@ Copier::Heard Copier::on_frame(Seat seat, const can::Event& event) {
   lengths_.on_frame(transmitter_.line().last_error() > flow_.heard_at());
   reporter_.on_frame(had_stopped && !head && !readers_.follows_on(seat, event.frame, event.payload));
   flow_.on_heard();
+  flow_.on_chunk_frame();
   has_company_ = false;
   if (seat == context_.seat) sender_.on_sent();
   if (seat != flow_.server) on_stray(seat, had_stopped);
@@ -236,7 +242,7 @@ bool Copier::is_first() const {
 // A server that holds it too has heard the same reports, and turns to it by itself.
 bool Copier::outbids() const {
   const Need& need = *own_need_;
-  if ((need.without & flow_.servers()) == 0) return false;
+  if ((need.without & flow_.servers()) == 0 || flow_.is_oversteered()) return false;
   if (!flow_.is_known()) return (need_->holders & own()) != 0;
   const int likely =
       need.closed ? 0 : reporter_.likely_scarcity(table_.outlook(need.range.first, standing_.present), 0);

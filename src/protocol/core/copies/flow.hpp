@@ -23,12 +23,18 @@ class Flow {
     heard_at_ = context_.now;
     silence_ = {};
   }
-  // Time that one of those could have had.
+  // A report or an offer, which the frames of chunks must pay for.
+  void on_steering() { debt_ = std::min(debt_ + kSteeringCost, kMostDebt); }
+  void on_chunk_frame() { debt_ = std::max(debt_ - 1, 0); }
+  // Time that a chunk or an offer could have had.
   void on_silence(Nanos time) { silence_ += time; }
   void forget_silence() { silence_ = {}; }
 
   [[nodiscard]] bool sends() const { return flows && server == context_.seat; }
   [[nodiscard]] bool is_known() const { return scarcity != kUnknown; }
+  // Steering has had its share of the time, and waits for as long as there are chunks. In a log of many gaps
+  // there is always something scarcer to tell of.
+  [[nodiscard]] bool is_oversteered() const { return flows && debt_ > kCredit; }
   [[nodiscard]] SeatSet servers() const { return server == kNoSeat ? 0 : seat_bit(server); }
   [[nodiscard]] Nanos heard_at() const { return heard_at_; }
   [[nodiscard]] Nanos silence() const { return silence_; }
@@ -58,6 +64,9 @@ class Flow {
 
  private:
   static constexpr int kPauseBits = 100;
+  static constexpr int kSteeringCost = 6;
+  static constexpr int kCredit = 16 * kSteeringCost;
+  static constexpr int kMostDebt = 20 * kSteeringCost;
 
   // A server rests now and then, and needs one reaction to see the lull and another to go on.
   [[nodiscard]] Nanos longest_pause() const {
@@ -68,6 +77,7 @@ class Flow {
   const Line& line_;
   Nanos heard_at_{};
   Nanos silence_{};
+  int debt_ = 0;  // in frames of chunks
 };
 
 }  // namespace kestrel::protocol::core

@@ -287,17 +287,27 @@ Nanos Reporter::poll_repeat(bool stopped) {
   return kNever;
 }
 
+Nanos Reporter::misses_chunks_at(bool outside) const {
+  if (flow_.flows) return flow_.stopped_at();
+  // Its report would outrank the first chunks for another disk.
+  if (need_ && !lacks_need() && !standing_.adrift) return flow_.stopped_at(2 * context_.timing.lull);
+  // In a group at work, the holders have its lists or its notice, and their offer may only be waiting.
+  return outside || standing_.grouped != 0 ? flow_.stopped_at(context_.timing.lull) : listens_until_;
+}
+
+// One report then tells all of a gap that the table has in pieces.
+Position Reporter::first_untold() const {
+  const Range below{gap_below(untold_.range.first), untold_.range.first};
+  return spans_eras(below) || table_.outlook(below.first, kAllSeats).told ? below.end : below.first;
+}
+
 Nanos Reporter::poll(bool outside) {
   const Nanos now = context_.now;
   if (standing_.failing || !(need_ || is_roused())) {
     transmitter_.cancel(kReportTag);
     return kNever;
   }
-  // In a group at work, the holders have its lists or its notice, and their offer may only be waiting.
-  const Nanos stops_at = !gap().exists() || flow_.sends()    ? kNever
-                         : flow_.flows                       ? flow_.stopped_at()
-                         : outside || standing_.grouped != 0 ? flow_.stopped_at(context_.timing.lull)
-                                                             : listens_until_;
+  const Nanos stops_at = gap().exists() && !flow_.sends() ? misses_chunks_at(outside) : kNever;
   const bool stopped = now >= stops_at;
   const Nanos next = std::min(stopped ? kNever : stops_at, poll_repeat(stopped));
   // A holder may answer the last. If it has not, the others' reports must leave it time to.
@@ -308,8 +318,12 @@ Nanos Reporter::poll(bool outside) {
       is_news ? (is_first ? reported_at_ : any_reported_at_) + context_.timing.lull : kNever;
   const Nanos shows_at =
       outside || (!context_.policy.reports_show_plan && standing_.grouped == 0) ? kNever : renews_at();
+  if (flow_.is_oversteered() && !stopped && now < shows_at) {
+    transmitter_.cancel(kReportTag);
+    return std::min(next, shows_at);
+  }
   if (owed_ != kNoPosition || now >= tells_at) {
-    report(owed_ != kNoPosition ? owed_ : untold_.range.first, Report::kMostRuns);
+    report(owed_ != kNoPosition ? owed_ : first_untold(), Report::kMostRuns);
   } else if (now >= shows_at) {
     // A gap where the chunks are passing may have been filled by the time that this is heard.
     report(store().held_from(0).value_or(Range{}).first, 1);

@@ -90,6 +90,8 @@ class Reporter {
   void on_miss(Range missed);
   void report(Position from, std::size_t most);
   Nanos poll_repeat(bool stopped);
+  [[nodiscard]] Nanos misses_chunks_at(bool outside) const;
+  [[nodiscard]] Position first_untold() const;
   [[nodiscard]] Nanos renews_at() const;
   [[nodiscard]] Position gap_below(Position position) const;
   [[nodiscard]] bool is_served() const;

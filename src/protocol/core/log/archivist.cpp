@@ -215,7 +215,8 @@ bool Archivist::lends_mailbox() const {
 }
 
 void Archivist::want(Timers& timers, bool snapshot_passes) {
-  if (node_.has_log()) {
+  const bool mends = node_.has_log() && !(refiller.lost() && refiller.sprints());
+  if (mends) {
     const SeatSet others = node_.disk_seats() & ~seat_bit(context_.seat);
     timers.add(mender.poll(others, scribe.end(), is_disk_needed()));
   }
@@ -240,7 +241,7 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
   scrubber_.poll();
   // What it has not announced when it is switched off counts for nothing.
   if (node_.membership.refuses() && node_.frontier.safe() < node_.chain.given()) journal.hurry();
-  if (!node_.has_log() || !mender.starting()) timers.add(journal.poll(confirmed_end()));
+  if (!mends || !mender.starting()) timers.add(journal.poll(confirmed_end()));
 }
 
 Shortfall Archivist::shortfall() const {
