@@ -81,14 +81,4 @@ Five stored runs failed anew, each by chance, and the last two pass again. In th
 
 Replays on the Cortex-M4 trapped, and that was taken for a difference between 32 and 64 bits. The recorder had not been rebuilt since the chunks were lengthened. Build every target before those tests.
 
-## What is left
-
-The goal was at most 20 plans, and none whose fault repeats 20,000 bit times apart or more. Both are missed.
-
-| fault | cause |
-| --- | --- |
-| A computer keeps rebooting | 15 to 25% of the time goes to copies that a crash takes before their sync, and 12 to 15% to chunks that no new disk read. |
-| Power cycles | The refills are so short that one sync of 5 ms, or the start, uses up their slack. |
-| Flickering buses with slow software | Data fills what is left of the bus. |
-
-The buses still keep their own account (`log/holdings.hpp`) beside the cross-link's atlas, and both extra [claim rules](claims.md) remain. Two holders in turn and predicted streams were not built.
+What was still lost is in [the next entry](short-refills.md).

@@ -107,6 +107,18 @@ TEST_P(Chunks, ComeWholeAlthoughAFrameGoesTwice) {
   }
 }
 
+// The sender has used that frame's number again.
+TEST_P(Chunks, ComeWholeAlthoughAFrameWasTakenBackTooLate) {
+  for (std::size_t chunk = 0; Frames & frames : send(600)) {
+    if (frames.size() > 1 && readers_.peek(frames[0], {})) {
+      can::Frame stale = frames[1];
+      stale.data[0] ^= 1;
+      frames.insert(frames.begin(), stale);
+    }
+    ASSERT_TRUE(gives(frames, chunk++));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, Chunks, testing::Values(0, 8, 37, kMaxMessageBytes));
 
 }  // namespace

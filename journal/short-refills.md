@@ -1,0 +1,65 @@
+# Short refills, and logs of many gaps
+
+## The problem
+
+[Chunks and reports](chunks-and-reports.md) left 22 of 3,953 fresh plans losing messages. Nearly all had a log of under 300 entries, and swaps 10 to 60 ms apart.
+They also lost messages on 12 of 30 seeds of `lists-starve-the-refill-of-six`, where the old refill lost none.
+
+About 25 losers were traced frame by frame. Two sets of plans then served to judge each change, both drawn by `fresh.py` from seed 100000 on:
+
+| set | plans | fault repeats | first swap | computer away |
+| --- | --- | --- | --- | --- |
+| rare | 1,000 | 20,000 bit times apart or more, or power cycles | before 130,000 bit times | under 12 ms |
+| frequent | 500 | under 10,000 bit times apart | before 350,000 | any time |
+
+## Causes and cures
+
+**Steering ate the chunks' time.** Six computers that keep rebooting had 40 to 85 gaps each, in 70 eras. Each restart made all report again, and each report made another holder cut in.
+Reports and offers took up to 35% of the bus, and chunks under 8%. Steering now runs up a debt that the chunks' frames pay off, and waits while it is overdrawn and chunks flow.
+That run then loses on 0 of 40 seeds. A credit of 8 in place of 16 did as well, and twice the price lost on 1. The two sets did not move.
+
+**A frame that was taken back too late spoilt the next chunk.** The reader cleared its ring at a number that came twice. The sender's own reader did too, so it sent that chunk again and took back the next.
+In one plan that repeated for 16 ms. The reader now overwrites the one frame, and leaves the rest to the checksum.
+
+**The head start held back too little.** A snapshot, its rinse and a new era's lists took 4 to 20 ms of a refill of 15. With snapshots and lists waiting too, a head start for each disk and a quicker takeover, the rare set fell from 47 losers to 18.
+For a long log the same did harm: the new computer was not yet a member at the next swap, so the group restarted. Kestrel-9 lost messages past the limit in two tests, and a sensor rejoined after 292 ms.
+So they wait only if at most 400 entries are left. That is also why `snapshots-wait.patch` had lost.
+
+**An old disk began 8 ms late.** It did not know that it was old, so a mend and a round of lists came first. A computer that lacks safe entries, in a group with at most f other disks, now takes its disk for lost.
+
+| `slow-start-of-a-short-refill` | seeds of 120 that lose inside the limits | lost by seed 4 |
+| --- | --- | --- |
+| Before | 10 | 56 |
+| The disk counts as lost | 7 | 24 |
+| And takes a head start | 7 | 14 |
+| And its mend waits | 2 | 0 |
+
+The two that remain must copy 206 entries in 24 ms. The ideal takes 111 µs for each, and chunks 119.
+
+## What gained nothing
+
+| change | rare | frequent |
+| --- | --- | --- |
+| As built, on harder sets of 700 and 500 plans | 19 | 12 |
+| Every disk reports where its log ends, once for each lost disk | 21 | 14 |
+| That, with ever rarer repeats of a report, and an offer before every start | 19 | 20 |
+
+The first of those cured three traced plans, and spoilt as many. Both are in `experiments/refill/short-refill-variants.patch`.
+
+## Not built
+
+**Two holders in turn** would hide a slow sender's reaction. With 200 µs and three mailboxes the traces show the bus idle for 5 to 10% of a refill, so that is the most to gain. The last copies, which are what is lost, have one holder.
+
+**Predicted streams.** An entry of these plans is 57 bits, of which its stream takes 4 or 5. A chunk must be read by itself and holds 10 to 20 entries of 7 to 30 streams, so little in it can be predicted.
+A code by the streams' rates saves about one bit, or 2%. Knowing every stream would save 8%.
+
+**Short positions** in chunks that follow on would save 27 bits in about 1,050, and leave a disk that has just started unable to read them.
+
+## What is still lost
+
+| fault | cause |
+| --- | --- |
+| A computer reboots every 3 to 6 ms | A sync takes 5 ms, so the new disk keeps only what it got in a life that happened to be longer. The ideal needs no sync. |
+| A power cycle in a refill of under 60 ms | It takes the last 5 ms of copies, and the hellos and reports after it take 2 to 7 more. The end of the last era is copied too, although up to half of such a log was never accepted. |
+| A cut every 3 to 6 ms | The logs keep parting. Stands, carries and mends outrank the chunks, and a cut disk seldom hears a whole chunk. |
+| Flickering buses with slow software | Data fills what is left of the bus. |
