@@ -25,6 +25,9 @@ In one plan that repeated for 16 ms. The reader now overwrites the one frame, an
 For a long log the same did harm: the new computer was not yet a member at the next swap, so the group restarted. Kestrel-9 lost messages past the limit in two tests, and a sensor rejoined after 292 ms.
 So they wait only if at most 400 entries are left. That is also why `snapshots-wait.patch` had lost.
 
+**Each dead spell of the buses cost two reports,** or 7% of the chunks' time if they die every 3 ms. A disk whose own frame has gone unacknowledged no longer takes silence for a stop.
+Of 40 seeds of `paced.py`'s plan 63526, 25 then lose messages where 29 did, most of them past the limit.
+
 **An old disk began 8 ms late.** It did not know that it was old, so a mend and a round of lists came first. A computer that lacks safe entries, in a group with at most f other disks, now takes its disk for lost.
 
 | `slow-start-of-a-short-refill` | seeds of 120 that lose inside the limits | lost by seed 4 |

@@ -288,7 +288,9 @@ Nanos Reporter::poll_repeat(bool stopped) {
 }
 
 Nanos Reporter::misses_chunks_at(bool outside) const {
-  if (flow_.flows) return flow_.stopped_at();
+  // If nobody has acknowledged its last frame, the buses may be dead, and the server goes on by itself.
+  const Line& line = transmitter_.line();
+  if (flow_.flows) return line.last_error() > line.last_heard() ? kNever : flow_.stopped_at();
   // Its report would outrank the first chunks for another disk.
   if (need_ && !lacks_need() && !standing_.adrift) return flow_.stopped_at(2 * context_.timing.lull);
   // In a group at work, the holders have its lists or its notice, and their offer may only be waiting.
