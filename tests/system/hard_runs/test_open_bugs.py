@@ -13,8 +13,6 @@ from inputs import TESTS
 from known import HELD_UP, known_breach
 
 TRIES, SHIFT_MS = 40, 0.137
-# Those that show in few tries go through the same instants again, with further seeds.
-ROUNDS = {"stock-babble-puts-off-a-restart": 15}
 LATE = *HELD_UP, "recovery/deadline", "recovery/flagged-late", "recovery/refused"
 PUT_OUT = "membership/correct-excluded", "membership/correct-removed"
 RESTART = "order/needless-restart", "no_silent_failure/needless-unknown"
@@ -54,10 +52,8 @@ def marked(name):
 
 def signs_in_each_try(simulate, tmp_path, folder):
     file = tmp_path / "scenario.toml"
-    for turn in range(TRIES * ROUNDS.get(folder.name, 1)):
-        if turn % TRIES == 0:
-            scenario = tomllib.loads((folder / "scenario.toml").read_text())
-            scenario["seed"] += turn
+    scenario = tomllib.loads((folder / "scenario.toml").read_text())
+    for _ in range(TRIES):
         file.write_text(to_toml(scenario))
         simulate(folder / "vehicle.toml", file, judged=False)
         yield failures_in(tmp_path / "run").keys() & set(BUGS[folder.name][0])

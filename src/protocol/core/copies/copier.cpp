@@ -129,6 +129,8 @@ void Copier::on_report(Seat seat, const Report& report) {
   report.each([&](Range run, bool held) {
     held ? table_.on_copied(run, sender) : table_.on_lacked(run, sender);
     if (!held) take_stock(run);
+    // Or else what it once said of the log's end would make each new entry a need.
+    if (held && run.end >= standing_.live_from) table_.on_return(sender, run.end);
   });
   if (is_late) table_.on_copied(passed_, sender & ~own());
   is_led_ |= report.lost && sender != own();
