@@ -239,12 +239,14 @@ std::optional<ChunkReaders::Chunk> ChunkReaders::on_frame(Seat seat, const can::
   const unsigned lowest = ring.top - (kChunkWindow - 1);
   const unsigned number = lowest + (*mark / 2 - lowest) % kChunkCounts;
   const ByteSpan share = bytes_.first(slot_bytes(plan_));
-  // Unless it has come twice, frames have been missed or taken back. Those around it may yet be of its chunk,
-  // which the checksum will show.
+  // Unless it has come twice, frames have been missed or taken back, and what is around it is of no use. But
+  // the very last may be of the new chunk, as its first or as a neighbour.
   if (static_cast<int>(number - ring.top) <= 0 && (ring.filled & bit_of(number)) != 0) {
     if (std::ranges::equal(share, slot(seat, number))) return std::nullopt;
-    if (number == lowest) ring = {.top = number};
+    const std::uint64_t kept = bit_of(ring.last) & (bit_of(number - 1) | bit_of(number + 1) | ring.firsts);
+    ring = {ring.filled & kept, ring.firsts & kept, ring.last == number + 1 ? ring.last : number};
   }
+  ring.last = number;
   while (static_cast<int>(number - ring.top) > 0) ring.filled &= ~bit_of(++ring.top);
   ring.firsts = (ring.firsts & ring.filled & ~bit_of(number)) | (*mark % 2 != 0 ? bit_of(number) : 0);
   ring.filled |= bit_of(number);

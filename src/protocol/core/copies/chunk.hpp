@@ -91,6 +91,7 @@ class ChunkReaders : Planned {
     std::uint64_t filled = 0;
     std::uint64_t firsts = 0;
     unsigned top = 0;
+    unsigned last = 0;  // to come
   };
 
   [[nodiscard]] std::span<std::uint8_t> slot(Seat seat, unsigned number) const;
