@@ -286,22 +286,13 @@ class Judge : public record::Observer {
            !is_cut_off(reader, frame);
   }
 
-  // In the middle of that frame. Once a split is mended, overload frames can keep its sides out of step for
-  // long.
-  [[nodiscard]] bool is_sending(NodeSet side, const record::Attempt& frame) const {
-    return std::ranges::any_of(run_.attempts, [&](const record::Attempt& one) {
-      return (one.senders & side) != 0 && one.bus == frame.bus && one.start > frame.start &&
-             one.end < frame.end;
-    });
-  }
-
   // From all the senders of that frame.
   [[nodiscard]] bool is_cut_off(NodeId reader, const record::Attempt& frame) const {
     return reader != kNoNode && std::ranges::any_of(faults_, [&](const record::Fault& fault) {
              if (fault.at >= frame.end) return false;
              if (fault.kind == FaultKind::split) {
                const NodeSet side = contains(fault.side, reader) ? fault.side : ~fault.side;
-               return (frame.senders & side) == 0 && (fault.until > frame.start || is_sending(side, frame));
+               return (frame.senders & side) == 0 && fault.until > frame.start;
              }
              if (fault.until <= frame.start) return false;
              return (fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off) &&
