@@ -144,7 +144,9 @@ void Assenter::answer_idle_objection(bool trusted) {
   // set of assents then serves the earlier rounds too.
   const bool ends_round = is_active_ && plan.is_prompt() && may_fill_ > 0 && dispute_.awaits_majority() &&
                           (length_ == 0 || round_is_due);
-  const bool assents = is_checked && !ends_round && (proofs_ >= kProofs || (is_fair && is_own_proof()));
+  // One that is alone has nobody to wait for.
+  const bool assents =
+      is_checked && !ends_round && (proofs_ >= kProofs || (is_fair && is_own_proof()) || line_.alone());
   if (assents) {
     transmitter_.want(Kind::assent, assent());
   } else {
