@@ -28,6 +28,9 @@ So they wait only if at most 400 entries are left. That is also why `snapshots-w
 **Each dead spell of the buses cost two reports,** or 7% of the chunks' time if they die every 3 ms. A disk whose own frame has gone unacknowledged no longer takes silence for a stop.
 Of 40 seeds of `paced.py`'s plan 63526, 25 then lose messages where 29 did, most of them past the limit.
 
+**Two holders offered each other the newest entries for ever,** on stock adapters. Each had once reported that it lacked the end of the log, and the other's table kept that for all later entries.
+A report that holds entries up to the frontier now clears it. That was reasoned from the trace. The run itself no longer shows it, with or without the change, and no test fails without it.
+
 **An old disk began 8 ms late.** It did not know that it was old, so a mend and a round of lists came first. A computer that lacks safe entries, in a group with at most f other disks, now takes its disk for lost.
 
 | `slow-start-of-a-short-refill` | seeds of 120 that lose inside the limits | lost by seed 4 |
@@ -43,11 +46,11 @@ The two that remain must copy 206 entries in 24 ms. The ideal takes 111 µs for 
 
 | change | rare | frequent |
 | --- | --- | --- |
-| As built, on harder sets of 700 and 500 plans | 19 | 12 |
+| The cures for any length of log, on harder sets of 700 and 500 plans | 19 | 12 |
 | Every disk reports where its log ends, once for each lost disk | 21 | 14 |
 | That, with ever rarer repeats of a report, and an offer before every start | 19 | 20 |
 
-The first of those cured three traced plans, and spoilt as many. Both are in `experiments/refill/short-refill-variants.patch`.
+The first of those cured three traced plans, and spoilt as many. As built, the two sets lose 23 and 9. The variants are in `experiments/refill/short-refill-variants.patch`.
 
 ## Not built
 
@@ -58,11 +61,33 @@ A code by the streams' rates saves about one bit, or 2%. Knowing every stream wo
 
 **Short positions** in chunks that follow on would save 27 bits in about 1,050, and leave a disk that has just started unable to read them.
 
+## Results
+
+These are `fresh.py`'s 4,004 seeds from 12000000, on which no choice was made.
+
+| | plans | lose | of those, with faults 20,000 bit times apart or more | refuse | miss a deadline | rejoin late | remove late | restart needlessly |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+ROWS
+The goal was at most 20 plans, and none with so rare a fault. **Both are missed,** and the last step is within chance. With a link of 100 Mbit/s, none of 3,969 plans from seed 13000000 loses a message.
+
 ## What is still lost
 
-| fault | cause |
-| --- | --- |
-| A computer reboots every 3 to 6 ms | A sync takes 5 ms, so the new disk keeps only what it got in a life that happened to be longer. The ideal needs no sync. |
-| A power cycle in a refill of under 60 ms | It takes the last 5 ms of copies, and the hellos and reports after it take 2 to 7 more. The end of the last era is copied too, although up to half of such a log was never accepted. |
-| A cut every 3 to 6 ms | The logs keep parting. Stands, carries and mends outrank the chunks, and a cut disk seldom hears a whole chunk. |
-| Flickering buses with slow software | Data fills what is left of the bus. |
+`causes.py` divided the time of each of the 29, and three were traced further.
+
+| fault | plans | cause |
+| --- | --- | --- |
+| A computer reboots every 3,000 to 12,000 bit times | 12 | A sync takes 5 ms, so up to 39% of the time goes to copies that a crash takes, and up to 27% to chunks that no new disk read. The ideal needs no sync. |
+| Cuts and splits every 4,000 to 10,000 | 8 | A cut disk seldom hears a whole chunk. Its reports go unheard too, so the holder counts on copies that it never got. |
+| A power cycle in a short refill | 6 | It takes the last 5 ms of copies, and the hellos after it 2 to 7 more. A node that had no log when the blank disk turned up gives no head start, so a founding's rinses come first. |
+| Flickering buses, or a holder that keeps going bus-off, with slow software | 2 | Data, mends and restarts fill what is left of the bus. |
+| A holder reboots every 40,000 | 1 | Reports and banners took a third as much time as the chunks, or more. |
+
+**One stored run is worse than with the old refill.** `cuts-starve-the-refill-on-can-fd` loses on 43 of seeds 401 to 1200, against 7. In the one that was traced, the holder went on to second copies while the first new disk still had gaps that it had not heard of.
+A sensor on that disk's side of the split acknowledges its reports, so they pass for told.
+
+## Leads
+
+- Count no copy on a disk that keeps missing chunks, while a steady disk lacks the entry too.
+- Give the head start at nodes that have no log, if the refill is short.
+- Let an offer hold the sensors' rinses back, as a chunk does. If the first chunk is late, they shut it out and the group restarts.
+- Copy the end of an ended era last. Up to half of a short log is such entries, which were never accepted.

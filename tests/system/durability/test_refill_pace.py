@@ -421,14 +421,27 @@ def test_one_full_disk_costs_no_deadline(simulate, root, tmp_path, name, sync_ms
     assert summary["load_by_purpose"]["a"]["disk"] < 0.04
 
 
+def losing_inside_the_limits(simulate, name, seeds):
+    summaries = {seed: simulate(*files_of(name), "--seed", seed, judged=False) for seed in seeds}
+    return [
+        seed
+        for seed, summary in summaries.items()
+        if summary["passed_limit"] is None and summary["promises"]["durability"]["verdict"] == "broken"
+    ]
+
+
 @pytest.mark.known_failure("a short refill starts later than the ideal one", "durability/lost")
 def test_a_short_refill_loses_nothing_inside_the_limits(simulate):
     """The seed draws the old disk's age, and so decides whether the second swap is past the limit."""
-    files, losing = files_of("slow-start-of-a-short-refill"), []
-    for seed in range(1, 121):
-        summary = simulate(*files, "--seed", seed, judged=False)
-        if summary["passed_limit"] is None and summary["promises"]["durability"]["verdict"] == "broken":
-            losing.append(seed)
+    losing = losing_inside_the_limits(simulate, "slow-start-of-a-short-refill", range(1, 121))
     assert len(losing) <= 7
+    with known_breach():
+        assert not losing
+
+
+@pytest.mark.known_failure("the holder counts on copies that a disk missed in a split", "durability/lost")
+def test_swaps_lose_nothing_while_splits_keep_cutting_off_the_first_new_disk(simulate):
+    losing = losing_inside_the_limits(simulate, "cuts-starve-the-refill-on-can-fd", range(401, 521))
+    assert len(losing) <= 10
     with known_breach():
         assert not losing
