@@ -67,7 +67,10 @@ These are `fresh.py`'s 4,004 seeds from 12000000, on which no choice was made.
 
 | | plans | lose | of those, with faults 20,000 bit times apart or more | refuse | miss a deadline | rejoin late | remove late | restart needlessly |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-ROWS
+| 0.7.0 | 3,956 | 77 | 16 | 198 | 17 | 13 | 2 | 3 |
+| Chunks and reports, as first built | 3,952 | 35 | 9 | 13 | 2 | 7 | 0 | 2 |
+| With all of the above | 3,956 | 29 | 8 | 9 | 0 | 10 | 0 | 1 |
+
 The goal was at most 20 plans, and none with so rare a fault. **Both are missed,** and the last step is within chance. With a link of 100 Mbit/s, none of 3,969 plans from seed 13000000 loses a message.
 
 ## What is still lost
