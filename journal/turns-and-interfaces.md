@@ -34,6 +34,7 @@ So the flight is within 1.15 of the floor for its turns, and only fewer turns co
 | A node stays runnable if its next turn is in the next batch | Not built. About 15,000 turns would save 4 µs each, if every guess were right. |
 | A node's timer is served a batch early | Not built. An error frame may reach it in between. |
 | The gates of computers are twins too, for `adversary` | Tried again. 8.6 gates are clocked in a disturbed bit, in place of 10.4. Most differ in whom they have blamed. |
+| The compiler makes a short copy of the rules for streams of one classic frame (`experiments/speed/plain-streams.patch`). That was to give the gain of `short-path.patch` with the rules written once. | 669 instructions for a data frame in place of 681, and 0.5% fewer in a flight. So that patch must gain by its table, and by the checks that it leaves out. |
 | `adversary` tries the same scenario twice | In 3 of 422 trials. |
 
 ## Small gains
@@ -48,7 +49,7 @@ None of them could be seen in `adversary`'s wall time, which stayed at 1.58 time
 
 ## The interfaces
 
-`bench/interfaces.py` makes its inputs from a seed that no profile had used. [The manual](../docs/speed.md) has its figures. Their profiles are as flat as the mission's, and nearly all cost 10 to 20 µs a turn.
+`bench/interfaces.py` makes its inputs from a seed that no profile had used. [The manual](../docs/speed.md#other-interfaces) has its figures. Their profiles are as flat as the mission's, and most cost 15 to 25 µs a turn.
 
 - **A small vehicle** is bound by its computers' beats, which cost as many turns whatever the load, and by the wait for syncs: at 20 times real time, a simulated one leaves a real one 0.25 ms.
 - **A plant** gives every program a turn at each step, since any of them may have written an input. That is 160,000 of the closed loop's 290,000.
@@ -58,3 +59,21 @@ None of them could be seen in `adversary`'s wall time, which stayed at 1.58 time
 For that last one, we flew each run as a [trunk](branching-a-run.md) that never branches. Ten seeds took 1.1 s in place of 4.1 in C, 4.1 in place of 8.7 in C++, and 1.6 in place of 5.7 in Python, on a busy machine and disk.
 **It is only an experiment,** `experiments/speed/lean-campaigns.patch`, for two reasons. A trunk cannot judge a program's death, and an ordinary run that is flown next may pass, so a crash that comes only now and then would be hidden. `test_kept_failures.py` caught that.
 And its accepts follow no real sync. Running 6 or 8 ordinary runs at once on four cores, to fill their waits, gained nothing.
+
+## The aims
+
+All but the one for several cores with processes had been missed before this work, and **the last comparison meets none.** Both comparisons are of trained builds in turns with 0.7.0, with three or six runs of each.
+
+| times as fast as 0.7.0 | aim | before | with the work on the disk | at the end, c56e07c4 | there, best run against best run |
+| --- | --- | --- | --- | --- | --- |
+| A process per node, one core | 1.25 | 1.04 | 1.16 | 0.99 | 1.12 |
+| Twenty vehicles, four cores | 1.25 | 1.13 | 1.10 | 1.02 | 1.10 |
+| One process, one core | 1.2 | 1.04 | 1.15 | 1.03 | 1.09 |
+| One process, four cores | 1.8 | 1.42 | 1.60 | 1.43 | 1.59 |
+| A process per node, four cores | 1.6 | 1.60 | 1.57 | 1.51 | 1.65 |
+| `adversary` | 1.8 | 1.59 | 1.58 | 1.44 | 1.49 |
+
+In the first of the two, the flights on one core spread by 5%. In the last they spread by 80%, and [the manual](../docs/speed.md) has its ranges. Between them the core gained the refill in chunks, its layers and read-backs, which added 5,000 turns and about 2% of the instructions.
+That is too little to explain the difference for one vehicle, so we take most of it for the host's. `adversary` was slower even in its best run, which was not traced.
+
+Paced fleets were never to be 100 ms behind in a minute. That held in none of six runs on eight cores, and in one of six on twelve with C++ programs. The host took cores away in four of each six. In the other two the worst lags were 142 and 295 ms, and 102 and 82 ms.
