@@ -30,4 +30,4 @@ The study's patch for the pauses drops shyness altogether. But a computer cannot
 - **The vehicle at 2.4% load** has no proof of 10 ms in the whole bound. Without the carry and the whole wait for vetoes its bound is still 10.1 ms, of which lost frames take 2.6 and the next beat 4.1.
 - **A guarded babbler's objections on `loop-rates`** still cost deadlines. Readers could ignore them if an objection named its vouch, but that needs 29-bit identifiers, and so 20 bit times more in every wait.
 - **A burst in the wait for an objection now restarts it.** With `reaction_us = 200` that takes 0.8 ms, and a node that keeps coming back on the cable causes such bursts.
-  So the slowest message of `swaps-new-disk-keeps-losing-its-links` takes 2.95 ms, for 2.51. It took 3.73 ms when every burst began a dispute, and 8.2 ms while an assenter took the time since its last dispute for an outage.
+  So the slowest message of `swaps-new-disk-keeps-losing-its-links` takes 3.00 ms, for 2.51. With seeds 1 to 30 the slowest within the bound takes 1.94 to 2.51 ms, the same before and after. It took 3.73 ms when every burst began a dispute, and 8.2 ms while an assenter took the time since its last dispute for an outage.

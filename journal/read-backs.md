@@ -9,7 +9,7 @@ We traced the 18.
 | A timer ended the wait for an objection. | 4 | Over k errors, or a controller that was restarting or out of step, and so told of none. |
 | The sender missed a vouch. | 3 | A split of 50 µs hid the round's first vouch from the sender's side, so the objection came one vouch late for the other side. |
 | A reader ignored the objection. | 1 | Its vouch had also completed the round before, so it seemed to answer none. |
-| The record was wrong about who heard the veto. | 1 | Once a split is mended, overload frames keep the sides of a slow vehicle apart for over a millisecond. The sender was in effect cut off. **This one is not cured:** the probe now counts it as a silenced sender. |
+| The record was wrong about who heard the veto. | 1 | Once a split is mended, overload frames keep the sides of a slow vehicle apart for over a millisecond. **This one is not cured.** |
 
 ## Options for the first kind
 
@@ -42,3 +42,22 @@ A frame that follows its sender's veto is unchecked too, so the sweep after a me
 - **"A read-back restarts the wait for all assents."** On stock adapters that made an earlier message 6 ms later. It now holds only its own frames and what follows them.
 - **"A burst or a babbler is a lost objection."** Readers see both, so neither ends a wait now, and the probes no longer excuse them. That found three more causes.
   A node gave its log up during the burst, before any objection had told it to veto. After a long jam an objection is veiled, and longer than the wait. And a babbler is not told of its own frames, so it took its own jam for silence.
+- **"A computer that is alone has a burst."** It has none, so each of its failed attempts prolonged its wait, and on a stock adapter it stood still. It now waits for nobody.
+
+## Result
+
+| first seed | build | probes | sender silenced | objection missed | objection lost | **other wrong bytes** |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40000, which we tuned on | c56e07c4 | 52,700 | 3,571 | 368 | 133 | **1**, for 18 |
+| 90000, unused | 377cd002 | 52,650 | 3,591 | 408 | 132 | **26** |
+
+So the goal of none is missed. The 26 come from six disputes. The build before read-backs also delivers wrong bytes on an input from each.
+
+| dispute | probes | what happens | in `tests/open_bugs` |
+| --- | --- | --- | --- |
+| Usual 90069 | 21 | A computer reads the frame as one of its own, and gives it just after its objection. **It needs no second fault.** | `misread-as-a-computers-own` |
+| Kestrel9 90044 | 1 | After an outage of 10 ms the sender gives its log up at the first beat that differs, and sends no veto. | `sender-gives-up-after-an-outage` |
+| OneMailbox 90029 | 1 | After an outage of 1.6 ms the frame is delivered after a carry. | `misreading-carried-after-an-outage` |
+| Usual 90053 | 1 | A computer whose babble was its vouch gives the frame before the vetoes have passed. | |
+| Fd 90062, SixNodes 90067 | 2 | An outage in the round, and a burst in the objection. Not traced. | |
+| SlowSoftware 40051 | 1, of the first row | The majority is still out of step when the veto passes, and the sender never repeats it. | `veto-missed-after-a-split` |
