@@ -55,5 +55,7 @@ An inventory tells it, so `fetch_latest` passes over a disk that is still waitin
 
 Those of the 124 that were looked into had been cut short by their node's leaving. The six are needless exclusions and restarts, and late removals, under relentless faults, as before. Most of the 26 were slow refills.
 
+A later build had no finding in 400 seeds from 830000, with 12,098 replays of chosen streams.
+
 With 200 last messages of 256 bytes, a new disk needs 1.5 s for them on the buses. That is longer than a cross-link's promise allows, so they take the link too, and the checker counts them in the time of a refill.
 Its ideal refill does not, so it may count a disk as refilled a little sooner than the interface does.

@@ -90,4 +90,10 @@ In 37 of the sweep's runs some replica was out of step at the end. In 33 a compu
 The oracle's first six finds were its own: its hash had a fixed point at the empty state.
 The other promises that broke in 35 runs break without a state too. In 1,000 relentless seeds on a classic and a stock vehicle, 15 runs failed with a state of 8 kB, and 15 without it.
 
+Two further sweeps followed the replay of chosen streams, with 3,000 seeds each from 810,000 and 820,000. Neither found a wrong, missing or late state. In 11 runs a replica was out of step at the end with every computer a member.
+In nine of those the last view was under a second old, in one a joiner was within its time for 64 kB, and in one a disk was full for good.
+
+In the 24-hour flight, a rebuild after a power cycle with a lost disk now takes 2.1 to 6.5 s, where it took 1.85 s at most before the refill in chunks. Surveys get a twentieth of a refill that lasts up to 5.8 s.
+The five that took over 6 s all came after hour 15. That was not traced.
+
 `examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.
