@@ -61,3 +61,6 @@ So the goal of none is missed. The 26 come from six disputes. The build before r
 | Usual 90053 | 1 | A computer whose babble was its vouch gives the frame before the vetoes have passed. | |
 | Fd 90062, SixNodes 90067 | 2 | An outage in the round, and a burst in the objection. Not traced. | |
 | SlowSoftware 40051 | 1, of the first row | The majority is still out of step when the veto passes, and the sender never repeats it. | `veto-missed-after-a-split` |
+
+In the first, the computer has disowned the frame, but takes two vouches for assents while its denial still waits for the bus.
+[One line](../experiments/unfinished/no-calm-vouch-passes-a-denial.patch) stops the wrong delivery in 19 of the 21 probes. It came after the core had closed, and has had no other test.
