@@ -21,6 +21,12 @@ Each case is the input that showed the mechanism, before and after.
 
 The study's patch for the pauses drops shyness altogether. But a computer cannot tell its pause from its babble, which can fork its log, so we kept a short wait.
 
+## Result
+
+With one bus out and the unused seed 7711, 6 of 64 climbs are late at 377cd002: four by under 0.06 ms, and two at 3.67 and 6.39 ms. **The goal of at most four, and none past 2.3 ms, is missed.**
+Those two each have a babbler, two last-bit errors and a cut, and are not traced. The build before these cures takes 3.67 and 8.72 ms on them.
+The machine was too busy to measure the whole bound on that build.
+
 ## Left
 
 - **The whole bound.** The slowest climbs now lose five to eight frames, with or without one cut computer, and take 2.0 to 2.2 ms. A receiver then stalls for 2.5 ms, which counts.
