@@ -241,6 +241,11 @@ From the page and the headers, the reader said where five changes belong, and th
 
 The page now says each of those, apart from the release.
 
+## Not read by a second reader
+
+`test_a_computer_that_serves_rejoins_still_writes_its_commands` became an expected failure after the last reading. Its new disk rejoins within 250 ms in three rounds of five, where the test asks for all. The promise on stock adapters is 500 ms.
+The refill's head start is the likely cause, but it was not traced. The workload is the same, and the run must still keep every promise.
+
 ## Still open
 
 - The rows above that are marked open or refused.
