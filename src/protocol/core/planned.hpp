@@ -26,7 +26,6 @@ struct PlanAndTiming {
   }
   static constexpr const Plan& plan = plan::kPlan;
   static constexpr const Timing& timing = plan.timing;
-  static constexpr const Policy& policy = timing.policy;
 };
 #else
 struct Planned {
@@ -36,10 +35,9 @@ struct Planned {
   const Plan& plan_;
 };
 struct PlanAndTiming {
-  explicit PlanAndTiming(const Plan& given) : plan(given), timing(given.timing), policy(timing.policy) {}
+  explicit PlanAndTiming(const Plan& given) : plan(given), timing(given.timing) {}
   const Plan& plan;
   const Timing& timing;
-  const Policy& policy;
 };
 #endif
 

@@ -21,7 +21,6 @@ class BitWriter {
     }
   }
   [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
-  [[nodiscard]] std::size_t bits() const { return at_; }
   [[nodiscard]] std::size_t bits_left() const { return 8 * bytes_.size() - at_; }
 
  private:
@@ -43,7 +42,9 @@ class BitReader {
     }
     return value;
   }
-  [[nodiscard]] std::size_t bits_left() const { return 8 * bytes_.size() - std::min(at_, 8 * bytes_.size()); }
+  // The bytes that it has begun.
+  [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
+  void skip_to(std::size_t byte) { at_ = 8 * byte; }
   [[nodiscard]] bool overran() const { return overran_; }
 
  private:

@@ -39,7 +39,7 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
   const Seat seat = head.sender;
   peers_[seat] = {context_.now, context_.now + head.served_for, head.hears, head.eager};
   atlas_.on_map(seat, {context_.plan, map});
-  for (const Range& range : atlas_.held_by(seat)) alarmed_ |= archivist_.refiller.on_gained(seat, range);
+  for (const Range& range : atlas_.held_by(seat)) alarmed_ |= refiller_.on_gained(seat, range);
   if (seat == context_.seat) return;
   take_over_limit(*context_.ports.store, atlas_.retained_from(seat));
   owes_map_ |= head.first;
@@ -49,13 +49,12 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
 
 void LinkedComputer::on_chunk(const DatagramHead& head, ByteSpan chunk) {
   const Store& store = *context_.ports.store;
-  Page page = read_chunk(context_.plan, chunk);
+  Page page(context_.plan, chunk);
   const Stock had = stock_from(store, page.from);
   // A disk that fails would have to keep it all in memory.
   const bool is_wanted =
-      !archivist_.journal.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
-  const bool is_new =
-      is_wanted && archivist_.scribe.write(page) && page.next > (had.held ? had.end : page.from);
+      !page.lacks && !journal_.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
+  const bool is_new = is_wanted && scribe_.write(page) && (!had.held || had.end < page.next);
   if (is_new) {
     marks_.hit(Mark::refill);
     unflushed_end_ = std::max(unflushed_end_, page.next);
@@ -71,8 +70,7 @@ SeatSet LinkedComputer::heard() const {
 }
 
 Range LinkedComputer::backlog() const {
-  return follower_.trusted() ? Range{follower_.frontier.safe(), archivist_.scribe.end()}
-                             : Range{kNoPosition, kNoPosition};
+  return trusted() ? Range{frontier_.safe(), scribe_.end()} : Range{kNoPosition, kNoPosition};
 }
 
 void LinkedComputer::send_map(const Puller::Want& want) {
@@ -84,7 +82,7 @@ void LinkedComputer::send_map(const Puller::Want& want) {
       .hears = heard(),
       .server = want.server,
       .wanted = want.range};
-  Lister lister = archivist_.lister();
+  Lister lister = keeper();
   lister.live_from = backlog().end;
   lister.fresh = puller_.fresh();
   const std::size_t size = write_map(context_.plan, *context_.ports.store, lister,
@@ -102,7 +100,7 @@ Nanos LinkedComputer::poll_maps() {
   // The first answer may be an old disk's.
   const bool listens = first_map_at_ == kNever ||
                        (now < first_map_at_ + timing_.answer && std::popcount(heard()) < std::ssize(seats));
-  const auto want = listens ? std::nullopt : puller_.poll({heard(), backlog(), archivist_.journal.failing()});
+  const auto want = listens ? std::nullopt : puller_.poll({heard(), backlog(), journal_.failing()});
   const bool hurries = is_eager() || std::ranges::any_of(seats, [&](const Peer& peer) {
                          return peer.eager && now < peer.mapped_at + timing_.lease;
                        });
@@ -121,7 +119,7 @@ Nanos LinkedComputer::relieve_buses() {
     relief.lackers |= seat_bit(seat);
     next = std::min(next, lapses_at);
   }
-  alarmed_ |= archivist_.refiller.leave_to_link(relief);
+  alarmed_ |= refiller_.leave_to_link(relief);
   return next;
 }
 
@@ -132,9 +130,9 @@ Nanos LinkedComputer::flush_chunks() {
   if (context_.now < due) return due;
   flushed_at_ = context_.now;
   alarmed_ = true;
-  archivist_.journal.flush_aside();
+  journal_.flush_aside();
   if (std::exchange(unflushed_end_, 0) > backlog().first)
-    archivist_.is_disk_needed() ? archivist_.journal.rush() : archivist_.journal.hurry();
+    is_disk_needed() ? journal_.rush() : journal_.hurry();
   return kNever;
 }
 
@@ -151,18 +149,15 @@ Sleep LinkedComputer::act(Nanos now, bool callbacks) {
   return Computer::act(now, callbacks);
 }
 
-void LinkedComputer::before_duties() {
-  const bool is_changed = was_trusted_ != follower_.trusted() || was_member_ != follower_.is_member();
-  was_trusted_ = follower_.trusted();
-  was_member_ = follower_.is_member();
-  if (is_changed) puller_.review();
-  take_asks();  // before a vouch is hurried, which loads whatever is wanted
-}
-
 // The link's own work waits for its timer, so that it holds up no reply on the bus.
-void LinkedComputer::take_asks() {
-  const bool has_asked = courier_.has_askers() && courier_.divert(heard());
+Nanos LinkedComputer::poll_more() {
+  const bool is_changed = was_trusted_ != trusted() || was_member_ != is_member();
+  was_trusted_ = trusted();
+  was_member_ = is_member();
+  if (is_changed) puller_.review();
+  const bool has_asked = fetcher_.fetching() && courier_.divert(heard());
   if (has_asked || puller_.must_be_polled()) link_timer_ = std::min(link_timer_, context_.now + Nanos{1});
+  return Computer::poll_more();
 }
 
 }  // namespace kestrel::protocol::core
