@@ -33,6 +33,14 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", spec.first_seed);
   app.add_option("--seeds", spec.seeds);
   app.add_flag("--relentless", spec.relentless);
+  app.add_flag("--stock", spec.stock);
+  app.add_flag("--fd", spec.fd);
+  app.add_flag("--cross-link", spec.cross_link);
+  app.add_option_function<std::string>("--provoke", [&](const std::string& name) {
+    spec.provoke = kestrel::campaign::provocation_named(name);
+  });
+  app.add_option_function<std::string>(
+      "--vehicle", [&](const std::string& file) { spec.vehicle = kestrel::vehicle::read_text(file); });
   app.add_option("--out", out)->required();
   CLI11_PARSE(app, argc, argv);
   kestrel::draw(kestrel::campaign::Suite(spec), out);

@@ -41,6 +41,7 @@ function(kestrel_folder name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE kestrel_${name} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE KESTREL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+    target_compile_options(${name}_test PRIVATE -Wno-missing-field-initializers)  # a test names only what it needs
     kestrel_test(${name})
   endif()
 endfunction()

@@ -134,8 +134,6 @@ In the whole bound, with seed 9933, the median was 2.18 ms. Of the 64, 45 passed
 
 ## Left
 
-- Three cases among the default 60 disputes, which `known_failures` in the probes names. Two have both buses down, before the vetoes. The default had been lowered to 40, which hid them, until a second reader noticed.
-- The 18 cases above. `KESTREL_FIRST_PROBE=40000 KESTREL_PROBES=300` plays them.
-- With up to three computers, a burst in the objection outlasts the wait. A computer's frame of high rank after each error would end that wait without a timer.
+- The probes' 18 cases, three more among the default seeds, and a burst in the objection: see [read-backs](read-backs.md).
 - A vehicle at 2.4% load has no proof of a 10 ms deadline in the whole bound. Of its 26.9 ms, a carry takes 12.5 and the wait for vetoes 4.3. Under `crashes` it takes 4.3 ms.
-- Babblers that fork their own log, short pauses of every computer, and floods of life-signs still make attitude late.
+- What still makes attitude late is in [attitude-tails](attitude-tails.md).

@@ -1,7 +1,5 @@
 # A refill in chunks, steered by reports
 
-This refill is not in use, since its tests were not finished. It is the first patch of [`experiments/chunks`](../experiments/chunks/README.md), which says what is left.
-
 ## The problem
 
 Swaps at the promised pace, beside a repeating fault, lost accepted messages in 92 of 3,952 plans of `experiments/refill/fresh.py`. [Four traces](maps-and-chunks.md) showed why:
@@ -24,10 +22,9 @@ These are `fresh.py`'s 4,004 seeds from 7000000, on which no choice was made.
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | The old refill, before assents | 3,960 | 67 | 5,071 | 14 | 0 | 16 | 1 | 1 |
 | Chunks that are 0.7 times as long | 3,951 | 29 | 1,125 | 10 | 0 | 7 | 3 | 1 |
-| The patch | 3,953 | 23 | 1,062 | 10 | 1 | 8 | 1 | 2 |
+| Chunks and reports | 3,953 | 23 | 1,062 | 10 | 1 | 8 | 1 | 2 |
 
 The chunks were lengthened with stored runs in view: the shorter ones were too slow for `swaps-new-disk-flaps-slowly`, which then refused 939 messages.
-Other seeds of that run still refuse messages, and did not with the old refill. A new disk's first chunks are short, which is costly on a slow bus with many streams.
 
 A restart of the group may wait 150 ms for scarce entries. So after a power cycle with one blank disk and one old one, the group is later in coming back. If the holder goes in that time, the group waits for it.
 
@@ -43,18 +40,45 @@ The steering then took that to 30, 25 and at last 16 to 18. So chunks gain nothi
 | A longer least chunk | 38 against 40. |
 | Snapshots also wait for a blank disk's first chunks (`snapshots-wait.patch`) | 27 plans lose 1,414 messages, against 29 and 2,054. But Kestrel-9 lost up to 618 messages in three stored runs with a flapping node, which keep them without that. |
 
+## What the stored runs asked for
+
+**Without a group, last copies go in chunks of about 11 frames.** Otherwise a holder that is lost took up to 5 ms of copying with it. That costs 4% of the speed, which fresh plans do not show: 22 lose against 25.
+With a group too, it lost 48 messages of Kestrel-9 in `test_the_oldest_entries_are_copied_before_the_last_disk_goes`.
+
+**Banners show a waiting computer the plan only while entries are scarce.** Beside a computer that flaps they took 7% of the refill's time on Kestrel-9.
+
+**A restart waits for 140 ms at most.** Its 100 ms for a lost disk and its 120 ms for scarce entries could follow each other, and made a rejoin late in 9 of 4,000 runs of Kestrel-9.
+
+**`swaps-new-disk-flaps-slowly`** is past the limit at 125 kbit/s, and refuses messages once the real scarcity outlasts twice the ideal one. Of its seeds 1 to 60:
+
+| refill | refuse within the bound | miss a deadline | rejoin late |
+| --- | --- | --- | --- |
+| 0.7.0 | 60 | 19 | 57 |
+| The old refill | 31 | 13 | 23 |
+| Chunks | 43 | 11 | 37 |
+| Longer first chunks | 43 | 17 | 29 |
+| A claim is renewed only while the chunks are behind | 51 | 31 | 30 |
+| Lists also wait while a busy bus keeps the chunks off | 38 | 31 | 17 |
+| A disk doubts what the holder passes over | 42 | 6 | 35 |
+| Both of the last two | 27 | 10 | 9 |
+| And no claim against the holder's own chunks, as built | 26 | 9 | 35 |
+
+Short first chunks were the first guess, and wrong. The chunks had ended the scarcity sooner than the old refill, which also shortened its excuse. A round of lists after each rejoin took an eighth of their time.
+Without those rounds, a computer that had been cut off believed that the others had missed the same chunks, and claimed the bus for a second. So it now doubts that once the holder has passed over its report.
+That alone left a false claim in `swaps-nine-computers`, hence the last row. The late rejoins swing with any change: the last swap strikes in the middle of one, which then ends within a few ms of its time.
+
+Five stored runs failed anew, each by chance, and the last two pass again. In the first two the logs part before any chunk has passed.
+
+| run | breach | seeds | old refill | chunks |
+| --- | --- | --- | --- | --- |
+| `disowner-has-missed-frames` | a misread frame excludes a computer | 30 | 3 | 4 |
+| `flickers-starve-the-refill` | a needless restart | 200 | 2 | 0 |
+| `slow-eras` | a late rejoin | 150 | 2 | 1 |
+| `swaps-flickering-buses` | a needless restart | 30 | 6 | 3 |
+| `lists-starve-the-refill` | a late rejoin | 30 | 12 | 10 |
+
 ## A wrong guess
 
 Replays on the Cortex-M4 trapped, and that was taken for a difference between 32 and 64 bits. The recorder had not been rebuilt since the chunks were lengthened. Build every target before those tests.
 
-## What is left
-
-The goal was at most 20 plans, and none whose fault repeats 20,000 bit times apart or more. Both are missed.
-
-| fault | cause |
-| --- | --- |
-| A computer keeps rebooting | 15 to 25% of the time goes to copies that a crash takes before their sync, and 12 to 15% to chunks that no new disk read. |
-| Power cycles | The refills are so short that one sync of 5 ms, or the start, uses up their slack. |
-| Flickering buses with slow software | Data fills what is left of the bus. |
-
-The buses still keep their own account (`log/holdings.hpp`) beside the cross-link's atlas, and both extra [claim rules](claims.md) remain. Two holders in turn and predicted streams were not built.
+What was still lost is in [the next entry](short-refills.md).

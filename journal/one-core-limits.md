@@ -27,7 +27,7 @@ Figures marked * are from a study on 0.7.0, which compared processor times of un
 | No prefetching of a node that has just had a turn | 1.03 for `adversary` (1.02 to 1.04, three pairs on one core), and nothing in the mission. |
 | Programs do not load the libraries of FMUs | 48 C++ programs start in 0.53 s*, not 0.61. |
 | Programs load on idle cores | 48 C++ programs start and end in 0.40 s (0.40 to 0.45) on four cores, and in 0.57 s (0.56 to 0.64) on one. |
-| A fleet's last vehicle trades cores with its first | 1.13 for twenty on twenty cores: 4.7 to 6.8 s, against 5.2 to 6.9. It was quicker in five of six pairs. |
+| A fleet's last vehicle trades cores with its first | 1.13 for twenty on twenty cores: 4.7 to 6.8 s, against 5.2 to 6.9. It was quicker in five of six pairs, [by chance](the-hosts-disk.md#the-last-of-twenty). |
 
 **The long tail of [the table](where-the-time-goes.md)** was the vehicle on the core that takes all the disk's interrupts. On twenty cores without that one, the fleet took 4.0 and 4.4 s, and 6.4 s while the host was disturbed.
 

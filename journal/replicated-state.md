@@ -44,14 +44,31 @@ So a receipt also names the one before it, which the accept of the last part has
 | Every replica may as well rebuild at once. | On Kestrel-9 a replica with a blank disk took the little time that a refill leaves for fetches. The rebuild took 7.5 s, and 1.55 s without that replica. | One that needs much from the bus waits for ten rejoin times, if another replica is a computer. |
 | A computer with no receipt needs much from the bus. | If the first era is not the first number, no disk has position 0, and all three waited 5 s. | A closed hole at 0 will do. |
 | Windows can step from era to era. | An era begins up to 2²⁸ positions into its range. | A window ends where the own disk's closed hole does. Without a disk it first makes sure of the newest receipt. |
-| The program and the replica can take turns at the fetch. | No fetch can be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
+| The program and the replica can take turns at the fetch. | No fetch could be called off. A program that replayed the whole log on joining made a rebuild take 7.5 s, for 0.12 s. | The program's waits, unless the rebuild is blocked. |
+| A replay may as well survey from where it begins. | On Kestrel-9 each replica's disk ends elsewhere, so each had its own survey, in the twentieth that a refill leaves. After a power cycle with a lost disk, the slowest of 60 rebuilds took 2.73 s. | A survey begins where its era does, so one serves all: 1.69 s. |
 | `marshal` refuses what it cannot restore. | It makes two lists of a shared one, and `bytes` of a `bytearray`. After a power cycle all replicas were wrong alike. | Each save walks the state, and names what would change. `pickle` keeps those, but gives unequal bytes for equal states. |
 
-## Not built: a replay of chosen streams
+## A replay of chosen streams
 
-A replica that is no computer still reads every stream. The filter belongs in `write_entries`, which has one for `Query::own`. But all eight codes of a query are taken, and an ask has no spare bit.
-The design: let a `Query::own` with a rider name a state, keep a bit for each state in `StreamPlan`, and give such pages only to their asker. A page already says how far it has looked, so the replayer's proof of holes stands.
-The rebuilder would then need to be told that skipped positions are no holes. The same change should let a fetch be called off, and let `fetch_latest` begin at the first receipt's stream.
+A replica that is no computer read every stream, so on a bus with less spare time than load it never caught up. An ask is one full frame, and has no room for a set of streams.
+
+| how the server learns the choice | |
+| --- | --- |
+| The ask names a state, and the plan has a bit for each. | Enough for replicas, but programs could not choose. |
+| A mask of 48 bits, over the streams' numbers modulo 48. | One frame. But a state has a dozen streams, so a quarter of a large vehicle's traffic would pass too. |
+| One choice on each computer, told before each ask. | Two askers would keep overwriting each other's. |
+| **Each computer keeps each node's, and a page bears its digest.** | Chosen. Nothing needs to be acknowledged: a wrong digest makes the asker tell it again. It costs a computer one bit for each node and stream. |
+
+The frame's code had a bit that only offers used, which makes room for more queries. So no other frame changed.
+The link and a computer's own disk are fast enough to send everything, and the asker leaves out the rest.
+
+The rebuilder could no longer tell a hole from the positions that it was given. A provisional answer does not say either, since entries on too few disks can be applied. So the replayer says where its first unproved hole was.
+
+A replay can now be called off, and that made the growing windows needless. The rebuilder asks once for what is near, and then for all the rest. It calls that off when its backlog is full.
+A program's replay is called off for a rebuild, and goes on afterwards from its last entry. The program sees one answer.
+
+The checker does not know the stream of each old position, so it compares the entries of such a replay and cannot tell that one is missing. It does judge the state that is built from them.
+[The sweep of last messages](../experiments/last-messages/README.md) judges programs' replays.
 
 ## Judging it
 
@@ -72,5 +89,11 @@ The last does no harm in time: the joiner rebuilds the state and sends a seed. S
 In 37 of the sweep's runs some replica was out of step at the end. In 33 a computer was out of the last view, in three the last view was more recent than the promised time, and in one a computer's disk was full, so that it could close no hole.
 The oracle's first six finds were its own: its hash had a fixed point at the empty state.
 The other promises that broke in 35 runs break without a state too. In 1,000 relentless seeds on a classic and a stock vehicle, 15 runs failed with a state of 8 kB, and 15 without it.
+
+Two further sweeps followed the replay of chosen streams, with 3,000 seeds each from 810,000 and 820,000. Neither found a wrong, missing or late state. In 11 runs a replica was out of step at the end with every computer a member.
+In nine of those the last view was under a second old, in one a joiner was within its time for 64 kB, and in one a disk was full for good.
+
+In the 24-hour flight, a rebuild after a power cycle with a lost disk now takes 2.1 to 6.5 s, where it took 1.85 s at most before the refill in chunks. Surveys get a twentieth of a refill that lasts up to 5.8 s.
+The five that took over 6 s all came after hour 15. That was not traced.
 
 `examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.

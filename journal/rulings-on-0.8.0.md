@@ -58,7 +58,7 @@ None of those needs the sender's assent, and those excuses are gone.
 | The probes excused a run in which no objection was sent in time. | Refused. | With the new rule they excuse only a reader that was cut off while one passed. |
 | The probes excuse any earlier fault of the sender, even if its veto then reached the reader. | Refused. | Cured |
 | The probes aim nothing but a reader's cut at the objection or before it. | A gap, which hid the second row. | Ten kinds of fault are now aimed at both. A jammed objection is counted apart. |
-| The mended split's sweep skips a frame that is read as one of a computer that has stood. 2 of 208 were delivered without that. | Refused. That computer is alive, so this should be an expected failure. | **Open** |
+| The mended split's sweep skips a frame that is read as one of a computer that has stood. 2 of 208 were delivered without that. | Refused. That computer is alive, so this should be an expected failure. | Cured by [read-backs](read-backs.md). The sweep skips none. |
 | The brief split through the middle asks for an exclusion in over 40 of 60 runs, and not in each. | As strict. The old test stopped at its first breach, and 11 runs part no logs on 0.7.0 either. | |
 | A mutant of the waiver's wait is deleted, three are re-aimed and four are new. | As strict by reading. They were not run. | |
 
@@ -70,7 +70,7 @@ None of those needs the sender's assent, and those excuses are gone.
 | `swaps-new-disk-flaps-slowly` is `over_ceiling`: an absence of 317 ms, for 283 | **A raised ceiling.** It is the price of kept data, for which the mark exists. Its 36 refusals are gone. |
 | `swaps-beside-full-disks-and-a-power-cycle` was to be `over_ceiling`: an accept after 253.2 ms, for 251.5 | Refused, since that kept no data. The mark is gone. Variants gave 247 to 262 ms, so it may be under its ceiling by chance. |
 | The refill's unit tests follow `Alarm`, and unfinished pages are aimed by frames and not by time | As strict. |
-| A holder's crash is aimed by frames and not by time | **Refused.** The old input, a crash at 429.18 ms, has a new sender only after 16.4 ms. It is back beside the new one, as an expected failure. |
+| A holder's crash is aimed by frames and not by time | **Refused.** The old input, a crash at 429.18 ms, has a new sender only after 16.4 ms. It was put back beside the new one, and passes with the refill in chunks. |
 | A campaign fails for a trigger that never fires only if that is so in every run | New, and so no gentler. The verdict counts such runs. A single `run` fails, as promised. |
 | Swaps through one slow mailbox are a new expected failure | It stands, with its arithmetic. |
 | The checkers, the adversary and the proof's watch ignore faults of the cross-link | Granted: those never leave the bound, and excuse nothing. The link's refill time is a further check. |
@@ -129,7 +129,7 @@ They were refused as the only test, since nothing then held that input to the pr
 | --- | --- | --- |
 | Before | 87 | 7 |
 | With assents | 95 | 4 |
-| With the refill in chunks, which is not merged | 89 | 7 |
+| With the refill in chunks, as it was then | 89 | 7 |
 
 That is now the known issue `short-refill-starts-late`, with an expected failure over those seeds. After 30 seeds the reader had blamed the chunks for it, wrongly.
 
@@ -141,14 +141,14 @@ No promise grants any row here. The marks report these failures, and excuse none
 | --- | --- | --- |
 | The guarded babbler's test also expects missed deadlines. | Refused. Within the bound, 5 of 20 seeds fail, for 1. The test stopped at the first, which hid refusals on seed 14 and an attitude message of 2.94 ms on seed 16. | It flies all 20, names the refusals and allows 5. The fault is **open**. |
 | Brief cuts with slow software are an expected failure. | Refused. Within the bound, 4 of 8 seeds fail, for none. | **Open** |
-| `flickering-buses` is an expected failure. | Refused. No promise excuses that restart. Its author counts 19 to 23 in 90 seeds, for 12. | **Open** |
+| `flickering-buses` is an expected failure. | Refused. No promise excuses that restart. Its author counts 19 to 23 in 90 seeds, for 12. | The stored seed now passes, and no cure is known. **Open** |
 | Two `over_ceiling` marks rose: from 483 breaches to 550, and from 2,381 µs to 2,506. | Refused. | **Open** |
-| The ceiling of `swaps-new-disk-flaps-slowly` itself rose from 283 ms to 327. | Refused. A ceiling is never raised. | It is 283 again. The run is `over_ceiling`, and **open**. |
+| The ceiling of `swaps-new-disk-flaps-slowly` itself rose from 283 ms to 327. | Refused. A ceiling is never raised. | It is 283 again, and the stored seed now keeps it. Other seeds still rejoin late. |
 | New lines for `stale-commit-spoils-a-hold-back`, `swaps-last-holder-flaps`, `flickering-links`, `stalled-leaders`, seed 124 and the aimed `questions-starve-the-refill` | Refused. [Their author's counts](assents.md#what-the-merge-found) suggest chance, and were not repeated. | **Open** |
 | A sensor's budget for flash rose from 73,600 to 74,400 bytes. | Gentler. No promise sets it. | It stands. |
 | `crosswise-links` need no longer reach a mismatch. | Gentler in what it covers. Every promise is still checked, and other runs reach that path. | It stands. |
 | The probes' default fell from 60 disputes to 40, which was not listed. | Refused. | It is 60 again. |
-| The probes excuse an objection that is lost to an outage, a long burst or an unguarded babbler. | No gentler than before. Agreement grants none of it, so it is a miss. | **Open** |
+| The probes excuse an objection that is lost to an outage, a long burst or an unguarded babbler. | No gentler than before. Agreement grants none of it, so it is a miss. | A burst excuses nothing now, and a babbler only its first frame. The rest is **open**. |
 
 ### The rest of that reading
 
@@ -159,15 +159,107 @@ No promise grants any row here. The marks report these failures, and excuse none
 | The share of a run that was flown leaves out every stretch without a quorum. | Stricter. |
 | The campaigns' generators | By reading, they draw what they drew. Aimed faults are an addition. |
 | Re-aimed mutants | As strict by reading. They were not run. |
-| Not merged: the checker's rules for a stream's last message | Stricter. They compare positions and not contents, and the last check skips a run that began before 0.8.0. |
-| Not merged: the tests of the refill in chunks | As strict, or gone with their mechanisms. One crash moves by 100 ms, since a restart with a blank disk now takes up to 141 ms, for 35. That keeps the promise, and is a cost. |
+| Merged later: the checker's rules for a stream's last message | Stricter. They compare positions and not contents, and the last check skips a run that began before 0.8.0. |
+| Merged later: the tests of the refill in chunks | As strict, or gone with their mechanisms. One crash moves by 100 ms, since a restart with a blank disk now takes up to 141 ms, for 35. That keeps the promise, and is a cost. |
+
+## The third reading
+
+A further model, which wrote none of the changes, read the tests, the checker and the core as they changed after 170e6c40. "Before" below means that commit.
+
+### The checker
+
+| change or finding | ruling | now |
+| --- | --- | --- |
+| A gateway's refusal excuses `gap-not-due`. Its own test loses 227 readings and tells of about twice as many, since both gateways count them. | Refused. A false gap is a wrong answer. | Judged as before. The double count is a known issue. |
+| A refusal excuses a reading that is held, or lost and told in a gap. | Granted. Timeliness blames the refusal, and an untold loss is still caught. | |
+| A reading may be held during a leave. | Granted. One that was doctored to come 20 ms late after the leave is still caught. | |
+| A write passes on to a later, equal command. A gateway's membership ends at the view without it. | Granted. The counts of writes are judged as before, and only a surviving gateway owes a gap. | |
+| With `patience_ms`, one doubt excused every input that a state lacked, for ever. | Refused. A replica may go on only without what it has waited for. | It excuses from its position on, and after such a wait. |
+| A replica could load an image at a mark where none was saved, or other bytes at the oldest mark. | Refused. | Caught |
+| A joiner is timed only while its state's class is owed its deadline. States are compared only at checkpoints. | Gentler than the promise. The manual says the first. | It stands. |
+| A stream's last message is owed under a retention limit, unless a release before 0.8.0 accepted it. | Stricter. A run of 0.7.0 that had dropped one still checks and resumes, with and without `--keep`. | |
+| A refill's time counts the last messages. | Granted. A whole disk holds every retained, accepted entry. | |
+| A resume's verdict skips segments that are unchanged since a clean verdict. | Granted, since `kestrel check` reads them all. It would miss damage that leaves a file's size and times alone. | |
+
+### The tests
+
+| change | ruling and why |
+| --- | --- |
+| The brief split asks for an exclusion in over 40 of 60 runs. | Granted again. The same 11 runs exclude nobody on 0.7.0 and before, and each run is now held to Membership. |
+| `lists-starve-the-refill-of-six` was marked as losing 17 messages inside the limits. | Refused, as a regression. It is cured, and the mark is gone. |
+| New marks for `disowner-has-missed-frames`, `dead-era` and seed 10 of `slow-eras` | Granted as chance, by their authors' counts. |
+| A new mark for `swaps-flickering-buses` | Granted as chance. Of 100 other seeds, 17 restart needlessly before and 15 after. |
+| New marks for three seeds of `stalled-leaders`, of which one is left | Refused, and **open**. Its author counts 4 in 60 seeds, for 1. Another 36 seeds gave none on either build, so neither chance nor a regression is shown. |
+| Three tests that read-backs took past their limits are expected failures: attitude of 3,001 µs for 2,506 in `swaps-new-disk-keeps-losing-its-links`, 33,824 bytes of RAM for 33,792, and 10,535 instructions for 10,500. | Regressions, and **open**. Each keeps its old limit, and fails if it gets worse. No promise grants the first. |
+| A sensor's budget for flash rose from 74,400 to 76,000 bytes. | Gentler. No promise sets it, and it pays for read-backs. It stands. |
+| The probes took a split to last while its sides were out of step, which excused one wrong delivery. | Granted only if that counted as not cured. Its author then removed the excuse. |
+| The probes' other excuses, and their three named failures | Stricter. |
+| Faults are moved in `test_replicas`, `test_refill`, `test_clocks_in_a_refill`, `test_paced_swaps`, `test_cross_link_fetches` and `stock-babble-puts-off-a-restart`. | Granted. Each needs a state that the old instant no longer reaches, and asserts the same of it. The first shows a cost: after a power cycle with a blank disk, the group restarts later. |
+| The tests of pages, sections and second vetoes go with their mechanisms. A report's long runs no longer have a least precision. | Granted. Chunks and read-backs have their own tests, and reports only steer. |
+| Mutants follow their statements to new files. | As strict by reading. The reader did not run them. |
+| The campaigns' generators and the adversary's moves | Unchanged. |
+
+### What other seeds showed
+
+A stored run has one seed, so it can pass while its input fails more often. The reader flew the corpus's 63 inputs on durability with seeds 101 to 115, and then the doubtful ones with more.
+These are the runs that lose accepted messages inside the limits.
+
+| input | seeds | before | chunks, 21812ee9 | after their cures, 9d316804 |
+| --- | --- | --- | --- | --- |
+| All 63 | 101 to 115 | 0 | 10 | 1 |
+| `lists-starve-the-refill-of-six` | 101 to 115 | 0 | 6 | 0, and none of 201 to 260 |
+| `slow-start-of-a-short-refill` | 201 to 400 | 17 | 16 | 4 |
+| `cuts-starve-the-refill-on-can-fd` | 201 to 400 | 2 | 7 | 7 |
+| The same | 401 to 1,200 | 7 | not flown | **43** |
+
+**The last is a regression that loses data, and its stored seed passes.** Seeds 421, 450 and 455 show it. It is now an expected failure, and **open**.
+In the first row, runs with a late rejoin also rose from 15 to 22, and those that lose data past a limit fell from 83 to 69.
+
+### The core
+
+The reader looked for a lost message, wrong bytes, two confirmed logs and a falsely final fetch, mostly by reading. It found no part that reads the simulator's truth.
+It passed the read-backs as sound, and fresh probes then found wrong bytes that both builds deliver: see the known issue `veto-of-a-living-sender-fails`.
+
+| finding | now |
+| --- | --- |
+| Below a retention limit, an entry whose place all had closed hid its stream's last message. `fetch_latest` then left that stream out, and was final. | Cured before the merge, with a test |
+| After a lost vouch, the wait for an objection grows only as far as the deadlines allow. That puts time before right bytes. | A miss, which [the manual](../docs/corruption.md#the-senders-veto) lists |
+| The short refill's cure is made of special cases: a *sprint* of at most 400 entries, which seven other lines ask about, three head starts and a debt for steering. | It stands. The next change there should replace the mechanism. |
+| When every disk lacks something, `fetch_latest` waits for 32 surveys, and may then still give a stale answer. | It says that the answer is provisional. |
+
+### The architecture page
+
+From the page and the headers, the reader said where five changes belong, and then checked the code. It had read the refill's code before, and so judged the fifth by the page alone.
+
+| change | right? | what misled it |
+| --- | --- | --- |
+| A new control frame of the computers | Partly | Not all follows from the table: `speaker_of`, `stop_vouching` and the analysis need a line. |
+| A longer wait before a plea, on slow buses | Yes | |
+| An adapter that takes frames back but reports no failures | No | `Ability` suggests any mixture, but the planner knows only all or none. |
+| Telling the application of a carry | In the core | No row led to the `Listener` or beyond it. `Heard::carries` is also true of a release. |
+| Copying the oldest entries first | Partly | The page named one place, and the order is in four. |
+
+The page now says each of those, apart from the release.
+
+## Not read by a second reader
+
+`test_a_computer_that_serves_rejoins_still_writes_its_commands` became an expected failure after the last reading. Its new disk rejoins within 250 ms in three rounds of five, where the test asks for all. The promise on stock adapters is 500 ms.
+The refill's head start is the likely cause, but it was not traced. The workload is the same, and the run must still keep every promise.
+
+`test_a_node_that_stays_bus_off_leaves_deadlines_judged` became one too. It is a regression: the attempts of a node that is out of the view must cost no deadline, and there they cost 24 breaches. A burst now restarts the wait for an objection, which is the likely cause.
+
+A packing of the sender's queue indexed an empty span, which the sanitizers stopped after the core had closed. It was taken out again, and is `experiments/unfinished/pack-a-senders-queue.patch`.
+Without it a sensor needs 33,184 bytes of RAM, and 34,016 with long messages. Both are expected failures that keep their old limits.
 
 ## Still open
 
 - The rows above that are marked open or refused.
+- Fresh probes still get wrong bytes past a living sender, in one case without a second fault.
 - Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
 - After a fault, the checker does not notice a gap that is too large.
 - No test shows that a timely delivery ends one node's excuse after crosswise cuts.
 - A history does not show `on_command` or `on_gap`. The checker works them out from the reports, and only tests with programs see the calls.
 - A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.
-- `latest-stale` excuses a stream's last message if a retention limit has dropped it. The promise of Retention does not.
+- The checker sets no time for a state's rebuild, and passes replicas that never come into step.
+- It does not judge whether a replay of chosen streams is complete.
+- [The refill in chunks loses more](#what-other-seeds-showed) on `cuts-starve-the-refill-on-can-fd`.

@@ -78,7 +78,7 @@ One vehicle with idle cores took 4.4 s (4.1 to 4.7). The attitude messages' time
 
 - There are a quarter fewer turns, and the kernel's share on four cores has fallen from 50% to 40%. The limit has fallen with them, so the job is no nearer to it.
 - **The long tail on twenty cores is still there,** although a fleet's last vehicle now trades cores with its first. That vehicle again had no more turns than the others, and waited for its nodes for 40% of its time.
-- A large fleet still waits for the disk. Nothing was done about its reads.
+- A large fleet still waits for the disk. [A later entry](the-hosts-disk.md) finds the cause of both.
 
 On one quiet machine, 0.7.0 and this build took turns, three times each. These are seconds, in the order of the runs.
 

@@ -42,6 +42,10 @@ class Witnessed : public Program, node::Host {
     note(Call::replay, 0, std::as_bytes(std::span(&range, 1)));
     return real_->replay(range);
   }
+  bool replay_streams(node::Range range, const node::StreamSet& streams) override {
+    note(Call::replay, 1, std::as_bytes(std::span(&range, 1)));
+    return real_->replay_streams(range, streams);
+  }
   bool fetch_latest() override {
     note(Call::fetch_latest, 0);
     return real_->fetch_latest();

@@ -1,5 +1,6 @@
 // A flight computer. Its state depends on nothing but what is delivered and in which order, so three of them
 // stay bit-identical without ever comparing notes. One that has missed something asks for a handover.
+// That is done by hand, since it flies on plain CAN too. Other programs should use Replicated: docs/state.md.
 #pragma once
 
 #include <algorithm>

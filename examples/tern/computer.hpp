@@ -2,6 +2,7 @@
 //
 // One that rejoins takes the state from another's next checkpoint. After a restart of the whole group, the
 // lowest member takes it from the log: the last checkpoint, and the commands after that.
+// It does so by hand, since that is where the bugs are. Other programs should use Replicated: docs/state.md.
 #pragma once
 
 #include "program.hpp"

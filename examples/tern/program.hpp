@@ -56,8 +56,8 @@ struct Checkpoint {
 
 template <class Payload>
 Payload payload_of(const Entry& entry) {
-  Payload payload;
-  std::memcpy(&payload, entry.bytes().data(), sizeof payload);
+  Payload payload{};
+  std::memcpy(&payload, entry.bytes().data(), std::min(sizeof payload, entry.bytes().size()));
   return payload;
 }
 

@@ -37,6 +37,7 @@ class Fetch:
     own_accepts: dict[str, int]
     entries: list[tuple[int, Entry]] = field(default_factory=list)
     final_below: int = NEVER
+    chosen: set[str] | None = None  # of a replay of some streams
     same_era: bool = False  # its asker was a member of one era throughout
 
     def __str__(self) -> str:
@@ -90,7 +91,7 @@ class Client:
         self.own_accepts: dict[str, int] = {}
         self.working = {"0": "1", "1": "1"}
         self.fates: list[tuple[int, str, int, str]] = []
-        self.gaps: list[tuple[int, str, int]] = []
+        self.gaps: list[tuple[int, str, int]] = []  # each with the position that was delivered before it
         # Of a replica.
         self.applied: list[tuple[int, int, int]] = []
         self.states: list[tuple[int, int, int, int]] = []
@@ -99,7 +100,15 @@ class Client:
         self.doubt = NEVER
         handlers: dict[str, Callable[..., None]] = {}
         for word, now, *values in lines:
-            if self.has_left and word not in ("submit", "refuse", "replay", "latest", "end", "apply"):
+            if self.has_left and word not in (
+                "submit",
+                "refuse",
+                "replay",
+                "chosen",
+                "latest",
+                "end",
+                "apply",
+            ):
                 self.breach("leaving/callback-after-left", word)
             if word not in handlers:
                 handlers[word] = getattr(self, "on_" + word.replace("-", "_"))
@@ -199,6 +208,12 @@ class Client:
                 self.who, kind, int(first), int(end), int(at), now // 1000, {**self.own_accepts}
             )
 
+    def on_chosen(self, now: int, first: str, end: str, at: str, began: str, *streams: str) -> None:
+        self.on_replay(now, first, end, at, began)
+        if self.fetch and began == "1":
+            self.fetch.chosen = set(streams)
+            self.all.findings.counts["replays of chosen streams"] += 1
+
     def on_latest(self, now: int, first: str, end: str, at: str, began: str) -> None:
         self.on_replay(now, first, end, at, began, "latest")
 
@@ -241,8 +256,8 @@ class Client:
     def on_command(self, now: int, stream: str, at: str, fate: str) -> None:
         self.fates.append((now // 1000, stream, int(at), fate))
 
-    def on_gap(self, now: int, stream: str, count: str) -> None:
-        self.gaps.append((now // 1000, stream, int(count)))
+    def on_gap(self, _now: int, stream: str, count: str) -> None:
+        self.gaps.append((self.position, stream, int(count)))
 
     def on_apply(self, _now: int, at: str, before: str, after: str) -> None:
         self.applied.append((int(at), int(before), int(after)))

@@ -35,6 +35,8 @@ static Number api_now(void);
 static const char* api_stream_name(int stream);
 static Number api_submit(int stream, const uint8_t* data, int size);
 static bool api_replay(Number first, Number end);
+static bool api_replay_streams(Number first, Number end, const int* streams, int count);
+static int api_stream_count(void);
 static bool api_fetch_latest(void);
 static bool api_leave(void);
 
@@ -109,13 +111,26 @@ static bool replay(Number first, Number end) {
   return began;
 }
 
+// Streams with an @ in their names are Kestrel's own.
+static void replay_streams(Number first, Number end) {
+  int streams[8], count = 0;
+  for (Number left = 1 + below(8); left > 0; --left) {
+    streams[count] = (int)below(api_stream_count());
+    count += strchr(api_stream_name(streams[count]), '@') == NULL;
+  }
+  const bool began = api_replay_streams(first, end, streams, count);
+  say("chosen %lld %lld %lld %lld %d", api_now(), first, end, next_position, began);
+  for (int i = 0; i < count; ++i) say(" %s", api_stream_name(streams[i]));
+  say("\n");
+}
+
 static void fetch_latest(void) {
   const bool began = api_fetch_latest();
   say("latest %lld 0 0 %lld %d\n", api_now(), next_position, began);
 }
 
 static void fetch(void) {
-  const Number edge = edges[below(edge_count)], first = before(next_position, 3000), choice = below(12);
+  const Number edge = edges[below(edge_count)], first = before(next_position, 3000), choice = below(16);
   if (has_style("recipe")) {
     if (!replay(checkpoint, next_position)) return;
     next_checkpoint = next_position;
@@ -128,6 +143,10 @@ static void fetch(void) {
     replay(before(edge, 60), edge + below(200));
   } else if (choice < 11) {
     replay(first, first + below(80));
+  } else if (choice < 13) {
+    replay_streams(first, next_position);
+  } else if (choice < 15) {
+    replay_streams(below(4) ? before(edge, 600) : 0, edge + below(2000));
   } else {
     replay(before(next_position, 30), below(2) ? INT64_MAX : next_position + below(30));
   }

@@ -6,9 +6,9 @@ import json
 import sys
 from pathlib import Path
 
-import cross_link
 import diaries
 import gateways
+import refills
 import safety
 import sends
 import states
@@ -49,8 +49,8 @@ def judge(kestrel: Path, folder: Path, station: Station | None = None) -> Findin
         sends.judge(record, flown["sends"], not flown["signalled"])
         if station:
             station.judge(record)
-        spare = 1 - max(json.loads((run / "summary.json").read_text())["bus_load"].values())
-        cross_link.judge(record, kestrel, run, log, spare)
+        idle = 1 - max(json.loads((run / "summary.json").read_text())["bus_load"].values())
+        refills.judge(record, kestrel, run, log, max(idle, flown.get("spare", 0)))
     return findings
 
 

@@ -71,7 +71,8 @@ class Trial:
             vehicles.add_fd(draw, file)
         if draw.chance(self.mix.link * self.options.link):
             file["hardware"]["cross_link_mbit_s"] = draw.one_of(100, 100, 100, 1000, 10, 4, 2, 1)
-        if draw.chance(self.mix.segments * self.options.segments) and len(file["node"]) < 30:
+        has_room = len(file["node"]) < 30 and "segment" not in file
+        if draw.chance(self.mix.segments * self.options.segments) and has_room:
             vehicles.add_segments(draw, file)
             if draw.chance(0.5):
                 vehicles.make_segments_awkward(draw, file)
@@ -146,8 +147,9 @@ class Trial:
         self.flown["sends"] += commands
         script.write_text(toml(faults))
         if not part and self.file["name"] != "odd":
-            proof = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0"]
-            proved = subprocess.run(proof, capture_output=True).returncode == 0
+            proof = [self.kestrel, "analyze", vehicle, "--faults", "crashes", "--crashes", "0", "--json"]
+            plan = json.loads(subprocess.run(proof, capture_output=True).stdout or "{}")
+            proved, self.flown["spare"] = plan.get("schedulable", False), 1 - plan.get("load", 1)
             self.flown["proved"] = proved or (self.file["name"] == "stock" and not self.flown["awkward"])
         self.save_what_is_known()
         options = "--out", self.folder / "run", "--cores", self.draw.one_of(1, 1, 1, 2, 3)

@@ -12,6 +12,10 @@ static Number api_submit(int stream, const uint8_t* data, int size) {
   return kestrel_submit(stream, data, size);
 }
 static bool api_replay(Number first, Number end) { return kestrel_replay(first, end) == KESTREL_OK; }
+static bool api_replay_streams(Number first, Number end, const int* streams, int count) {
+  return kestrel_replay_streams(first, end, streams, count) == KESTREL_OK;
+}
+static int api_stream_count(void) { return kestrel_get_vehicle()->stream_count; }
 static bool api_fetch_latest(void) { return kestrel_fetch_latest() == KESTREL_OK; }
 static bool api_leave(void) { return kestrel_leave() == KESTREL_OK; }
 

@@ -17,6 +17,12 @@ static Number api_submit(int stream, const uint8_t* data, int size) {
 static bool api_replay(Number first, Number end) {
   return host->replay({static_cast<Position>(first), static_cast<Position>(end)});
 }
+static bool api_replay_streams(Number first, Number end, const int* streams, int count) {
+  StreamSet chosen;
+  for (const int stream : std::span(streams, count)) chosen.add(stream);
+  return host->replay_streams({static_cast<Position>(first), static_cast<Position>(end)}, chosen);
+}
+static int api_stream_count() { return static_cast<int>(host->vehicle().streams.size()); }
 static bool api_fetch_latest() { return host->fetch_latest(); }
 static bool api_leave() { return host->leave(); }
 

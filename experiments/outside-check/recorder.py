@@ -87,11 +87,15 @@ class Recorder(kestrel.Replicated[Chain]):
         self.say("replay", first, end, self.next, int(began))
         return began
 
+    def replay_streams(self, first: int, end: int) -> None:
+        names = [one["name"] for one in self.draw.choices(self.file["stream"], k=1 + self.below(8))]
+        self.say("chosen", first, end, self.next, int(self.node.replay(first, end, streams=names)), *names)
+
     def fetch_latest(self) -> None:
         self.say("latest", 0, 0, self.next, int(self.node.fetch_latest()))
 
     def fetch(self) -> None:
-        edge, first, choice = self.draw.choice(self.edges), self.before(self.next, 3000), self.below(6)
+        edge, first, choice = self.draw.choice(self.edges), self.before(self.next, 3000), self.below(8)
         if "recipe" in self.style:
             if self.replay(self.checkpoint, self.next):
                 self.next_checkpoint, self.provisional = self.next, False
@@ -101,6 +105,8 @@ class Recorder(kestrel.Replicated[Chain]):
             self.replay(self.before(self.next, 100), self.next)
         elif choice == 3:
             self.replay(first, first + self.below(80))
+        elif choice < 6:
+            self.replay_streams(first, self.next)
         else:
             self.replay(self.before(edge, 60), edge + self.below(60))
 

@@ -21,7 +21,8 @@ classes = {{command = 200, bulk = 1000}}
 node = [{", ".join(f'{{name = "{name}", role = "computer", program = ["{program}"]}}' for name in computers)},
         {{name = "radio"}}]
 stream = [{{name = "radio.command", sender = "radio", class = "command", bytes = 8, period_ms = 100}},
-  {{name = "radio.setting", sender = "radio", class = "command", bytes = 1, period_ms = 1000, ground = true}}]
+  {{name = "radio.setting", sender = "radio", class = "command", bytes = 1, period_ms = 1000, ground = true}},
+  {{name = "radio.limit", sender = "radio", class = "command", bytes = 1, period_ms = 1000, ground = true}}]
 [[state]]
 name = "obc"
 replicas = {json.dumps(computers)}
@@ -39,6 +40,7 @@ swaps = [
 (out / "scenario.toml").write_text(
     f"""duration_s = {3600 * hours}
 fault = [{{kind = "send", stream = "radio.setting", data = "5a", at_ms = 500}},
+         {{kind = "send", stream = "radio.limit", data = "c3", at_ms = 600}},
          {{kind = "crash", node = "any", at_ms = 30_000, every_ms = 97_003, restart_after_ms = 500}},
          {{kind = "power_cycle", at_ms = 70_000, every_ms = 301_001, for_ms = 200}},
          {", ".join(swaps)}]
@@ -81,4 +83,6 @@ for start in (hours * quarter / 4 for quarter in range(4)):
     took = sorted(ms for at, ms in joins if start <= at < start + hours / 4)
     cells = f"{start:g} to {start + hours / 4:g}", *most[1:], len(took), took[len(took) // 2], took[-1]
     print("|", " | ".join(map(str, cells)), "|")
+first = subprocess.check_output([kestrel, "log", run, "--to-pos", "1000"], text=True)
+print("fetches of the limit:", lines.count("fetched the limit"), "and in the log:", '"c3"' in first)
 sys.exit(flight.returncode)

@@ -1,4 +1,5 @@
 // A replica for mission.py: 1 kB, with a setting that is written once. It prints how long each join took.
+// Each time it also fetches a limit, which is written once in a stream that is no input.
 #include <cstdio>
 #include <kestrel.hpp>
 
@@ -23,6 +24,7 @@ struct Settings {
 struct Computer : kestrel::Replicated<Settings> {
   kestrel::node::Host* host = nullptr;
   std::optional<kestrel::Nanos> joined_at;
+  bool has_limit = false;
 
   Computer() : Replicated("obc") {}
 
@@ -36,6 +38,15 @@ struct Computer : kestrel::Replicated<Settings> {
     host->check(state()->setting == 0x5A, "the setting of the first second is gone");
     std::printf("in step after %.1f ms with %lu commands\n", 1e-6 * (host->now() - *joined_at).count(),
                 state()->commands);
+    std::fflush(stdout);
+    if (host->fetch_latest()) has_limit = false;
+  }
+  void on_fetched(Position /*position*/, const kestrel::node::Entry& entry) override {
+    has_limit |= entry.stream == host->stream("radio.limit") && entry.data[0] == 0xC3;
+  }
+  void on_fetch_done() override {
+    host->check(has_limit, "the limit of the first second is gone");
+    std::printf("fetched the limit\n");
     std::fflush(stdout);
   }
 };

@@ -1,5 +1,6 @@
 # Black lays stubs out more tightly than flake8 likes.
 # flake8: noqa: E301,E302
+from collections.abc import Iterable
 from typing import Any
 
 from kestrel.application import Application, Message
@@ -31,8 +32,11 @@ class Node:
         """The units, limits and labels of a stream's signals."""
     def set_timer(self, at_ns: int | None) -> None:
         """Asks for one on_timer at that vehicle time, in place of any earlier request."""
-    def replay(self, first: int, end: int) -> bool:
-        """Fetches positions from first up to end. False during a fetch, after leaving, or with no log."""
+    def replay(self, first: int, end: int, streams: Iterable[str] | None = None) -> bool:
+        """Fetches positions from first up to end, or only the messages of those streams there.
+
+        False during a fetch, after leaving, or with no log.
+        """
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
     def sense(self, output: str) -> float:

@@ -184,6 +184,15 @@ int kestrel_replay(std::uint64_t first, std::uint64_t end) {
   return with_host<node>([&](auto& host) { return available(host.replay({first, end}), kCannotFetch); });
 }
 
+int kestrel_replay_streams(std::uint64_t first, std::uint64_t end, const int* streams, std::size_t count) {
+  return with_host<node>([&](auto& host) {
+    kestrel::node::StreamSet chosen;
+    for (const int stream : std::span(count == 0 ? streams : required(streams), count))
+      chosen.add(vehicle().id_of(stream));
+    return available(host.replay_streams({first, end}, chosen), kCannotFetch);
+  });
+}
+
 int kestrel_fetch_latest() {
   return with_host<node>([](auto& host) { return available(host.fetch_latest(), kCannotFetch); });
 }

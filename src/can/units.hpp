@@ -44,9 +44,12 @@ constexpr bool contains(NodeSet set, NodeId node) {
   return (static_cast<std::uint32_t>(node < 32 ? set : set >> 32) >> node % 32 & 1U) != 0;
 }
 
-template <class Visit>
-constexpr void for_each_node(NodeSet set, Visit visit) {
-  for (; set != 0; set &= set - 1) visit(static_cast<NodeId>(std::countr_zero(set)));
+// Of a narrower set too, such as the computers' seats, which a 32-bit processor walks in far less code.
+template <class Set, class Visit>
+constexpr void for_each_node(Set nodes, Visit visit) {
+  for (std::conditional_t<sizeof nodes <= sizeof(unsigned), unsigned, NodeSet> set = nodes; set != 0;
+       set &= set - 1)
+    visit(static_cast<NodeId>(std::countr_zero(set)));
 }
 
 }  // namespace kestrel

@@ -26,8 +26,14 @@ struct Argument {
   Target target;
   std::string help;
   bool required = false;
+  bool hidden = false;
 };
 inline constexpr bool kRequired = true;
+
+// One that only tests Kestrel itself. It is left out of --help, and docs/testing.md describes it.
+inline Argument for_developers(std::string name, Argument::Target target) {
+  return {.name = std::move(name), .target = target, .help = "", .hidden = true};
+}
 
 inline Argument min_judged_argument(std::optional<double>& share) {
   return {"--min-judged", &share,

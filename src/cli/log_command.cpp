@@ -109,6 +109,7 @@ class LogCommand final : public Command {
                            ? flatsat::own_disks(directory_)
                            : store::own_disks(directory_, lineage, vehicle_file_.empty());
     disk::AgreedLog log(disks, part());
+    log.add_last_messages();
     const bool agreed = print(log, vehicle, accepted);
     const disk::Range read = part().value_or(kWhole);
     const auto missing_from = [&](record::Position from) {
@@ -170,15 +171,15 @@ class LogCommand final : public Command {
       }
       if (logged->conflict && std::exchange(agreed, false))
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
-      if (next && *next < logged->position && *next < log.retained_from()) {
+      if (next && !logged->is_last_message && *next < logged->position && *next < log.retained_from()) {
         fmt::print(stderr,
                    "kestrel: the log has a gap from position {} to {}: disk_retention_s has dropped more "
                    "from some disks than from others\n",
                    *next, logged->position - 1);
       }
-      next = logged->position + 1;
+      if (!logged->is_last_message) next = logged->position + 1;
       log_has_entries_ = true;
-      accepted.compare(logged->position, verify::recorded(entry));
+      if (!logged->is_last_message) accepted.compare(logged->position, verify::recorded(entry));
       if (entry.is_long()) format.bodies.add(entry.bytes());
       format.append_logged(text, logged->position, verify::recorded(entry));
       if (text.size() < kPrintBytes) continue;

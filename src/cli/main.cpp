@@ -44,10 +44,11 @@ std::string refuse_not_finite(const std::string& text) {
 
 template <class Value>
 void declare(CLI::App& app, const Argument& argument, Value& target) {
+  CLI::Option* option = nullptr;
   if constexpr (std::is_same_v<Value, bool>) {
-    app.add_flag(argument.name, target, argument.help);
+    option = app.add_flag(argument.name, target, argument.help);
   } else {
-    CLI::Option* option = app.add_option(argument.name, target, argument.help)->required(argument.required);
+    option = app.add_option(argument.name, target, argument.help)->required(argument.required);
     if constexpr (kHolds<Value, std::uint64_t>)
       option->transform([](const std::string& text) { return read_whole(text, 0, INT64_MAX); });
     if constexpr (kHolds<Value, int>)
@@ -60,6 +61,7 @@ void declare(CLI::App& app, const Argument& argument, Value& target) {
       if (!argument.required) option->capture_default_str();
     }
   }
+  if (argument.hidden) option->group("");
 }
 
 // Whatever stops the command from here on, a build server must not find the results of the one before.

@@ -58,10 +58,10 @@ void CoreLayout::choose_forms(const Vehicle& vehicle, bool strained) {
     const Stream& stream = vehicle.streams[id];
     const int at_once = std::clamp(stream.burst * s.parts, 2, kCounts / 4);
     const StreamPlan form = with_short_form(s,
-                                            s.fd()             ? kFdTails
-                                            : s.part_size < 8  ? 256
-                                            : plan_.is_stock() ? 1
-                                                               : 8,
+                                            s.fd()            ? kFdTails
+                                            : s.part_size < 8 ? 256
+                                            : is_stock(plan_) ? 1
+                                                              : 8,
                                             at_once);
     const int cost = ids_of(form) + (s.urgent ? -1 : 1);
     const bool worth_it = s.urgent || frame_gap(vehicle, stream) <= rarest * plan_.timing.bit;

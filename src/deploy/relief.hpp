@@ -7,8 +7,11 @@
 
 namespace kestrel::deploy {
 
+// By then a stream that has kept to its rate is owed its deadlines again.
+inline constexpr Nanos kAfterSurge = std::chrono::milliseconds(500);
+
 inline Nanos relief_of(const vehicle::Stream& stream) {
-  const bool drains_in_time = stream.jitter <= protocol::core::kAfterSurge / 200;
+  const bool drains_in_time = stream.jitter <= kAfterSurge / 200;
   return drains_in_time ? Nanos{0} : stream.jitter;
 }
 

@@ -35,7 +35,7 @@ void seat_idlest_first(const vehicle::Vehicle& vehicle, std::vector<NodeId>& com
 protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle) {
   if (!vehicle.hardware.is_stock()) return {};
   const std::int64_t pace = timeout_unit(vehicle) / (400 * vehicle.bit_time()) + 1;
-  return {.stock = true,
+  return {.missing = protocol::core::Adapters::kEveryAbility,
           .pace = static_cast<std::uint8_t>(std::min<std::int64_t>(pace, UINT8_MAX)),
           .crowd = 128,
           .turn = 3 * round_trip(vehicle),

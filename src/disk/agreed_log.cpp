@@ -21,10 +21,15 @@ AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks, std::opt
     readers_.push_back({std::make_unique<DiskLog>(medium, options), part ? part->first : 0, {}, 0});
 }
 
+void AgreedLog::add_last_messages() {
+  for (Reader& reader : readers_) reader.last_messages = reader.log->last_messages();
+}
+
 // False once the disk has no more.
 bool AgreedLog::Reader::fill() {
   while (taken == ahead.size()) {
-    const auto range = log->held_from(position);
+    const auto last = std::ranges::lower_bound(last_messages, position);
+    const auto range = last != last_messages.end() ? std::optional(Range{*last}) : log->held_from(position);
     if (!range) return false;
     position = range->first;
     ahead.resize(kBlockEntries);
@@ -42,14 +47,14 @@ std::optional<LoggedEntry> AgreedLog::next() {
   for (Reader& reader : readers_) {
     if ((reader.taken != reader.ahead.size() || reader.fill()) &&
         (!found || reader.position < found->position)) {
-      found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt};
+      found = {reader.position, reader.ahead[reader.taken], 0, std::nullopt, true};
     }
   }
   if (!found || found->position >= end_) return std::nullopt;
   for (Reader& reader : readers_) {
     if (reader.taken == reader.ahead.size() || reader.position != found->position) continue;
     const Entry& entry = reader.ahead[reader.taken++];
-    ++reader.position;
+    found->is_last_message &= reader.position++ < reader.log->retained_from();
     if (same(entry, found->entry)) {
       ++found->copies;
     } else {
@@ -59,9 +64,52 @@ std::optional<LoggedEntry> AgreedLog::next() {
   return found;
 }
 
-bool AgreedLog::holds_any() const {
-  return std::ranges::any_of(readers_,
-                             [](const Reader& reader) { return reader.log->held_from(0).has_value(); });
+void AgreedLog::seek(Range part) {
+  end_ = part.end;
+  for (Reader& reader : readers_) {
+    reader.position = part.first;
+    reader.taken = reader.ahead.size();
+  }
+}
+
+RangeSet AgreedLog::held() const {
+  RangeSet all;
+  for (const Reader& reader : readers_) {
+    for (auto held = reader.log->held_from(0); held; held = reader.log->held_from(held->end)) all.add(*held);
+  }
+  return all;
+}
+
+std::vector<Position> AgreedLog::stream_ends() {
+  std::vector<Position> ends(kMaxStreams);
+  for (const Reader& reader : readers_) {
+    for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
+      const auto position = reader.log->latest(stream);
+      if (Entry entry; position && *position >= ends[stream] && reader.log->read(*position, {&entry, 1}) == 1)
+        ends[stream] = *position + 1;
+    }
+  }
+  return ends;
+}
+
+Position AgreedLog::settled_end() const {
+  Position highest = 0;
+  for (const Reader& reader : readers_) highest = std::max(highest, reader.log->archive().settled_end());
+  Position end = highest;
+  for (const Reader& reader : readers_) {
+    if (reader.log->held_from(highest)) end = std::min(end, reader.log->archive().settled_end());
+  }
+  return end;
+}
+
+std::optional<std::uint64_t> AgreedLog::version_below(Position end) const {
+  std::uint64_t sum = 0;
+  for (const Reader& reader : readers_) {
+    const auto version = reader.log->archive().version_below(end);
+    if (!version) return std::nullopt;
+    sum += *version;
+  }
+  return sum;
 }
 
 bool AgreedLog::may_hold_more() const {

@@ -9,7 +9,7 @@
 #include <fstream>
 
 #include "disk/block.hpp"
-#include "os/fd.hpp"
+#include "os/file_identity.hpp"
 
 namespace kestrel::disk {
 
@@ -82,21 +82,23 @@ bool Label::cut(std::size_t offset) {
 
 // Another disk may have been moved or copied to its place.
 bool Label::is_still(int file) const {
-  struct stat status {};
+  const auto identity = os::identify(file);
   std::string mark(mark_.size(), '\0');
-  return ::fstat(file, &status) == 0 && status.st_ino == inode_ &&
+  return identity && identity->inode == inode_ &&
          ::pread(file, mark.data(), mark.size(), 0) == std::ssize(mark) && mark == mark_;
 }
 
 bool Label::write(bool cuts) {
-  const os::Fd file(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
+  // What is added may go to a file that has been moved, as its segment's bytes do.
+  if (cuts || !open_) open_ = os::Fd(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
+  const int file = open_.get();
   const auto bytes = std::as_bytes(std::span(items_).subspan(written_));
   const auto at = static_cast<off_t>(list_at_ + written_ * sizeof(Item));
-  const bool ok =
-      is_still(file.get()) && (!cuts || ::ftruncate(file.get(), at) == 0) &&
-      (bytes.empty() || ::pwrite(file.get(), bytes.data(), bytes.size(), at) == std::ssize(bytes)) &&
-      (!cuts || ::fsync(file.get()) == 0);
+  const bool ok = is_still(file) && (!cuts || ::ftruncate(file, at) == 0) &&
+                  (bytes.empty() || ::pwrite(file, bytes.data(), bytes.size(), at) == std::ssize(bytes)) &&
+                  (!cuts || ::fsync(file) == 0);
   if (ok) written_ = items_.size();
+  if (!ok) open_ = {};
   return ok;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "disk/medium.hpp"
+#include "os/fd.hpp"
 
 namespace kestrel::disk {
 
@@ -43,6 +44,7 @@ class Label {
   bool write(bool cuts);
 
   std::filesystem::path file_;
+  os::Fd open_;  // since it was last written
   bool was_read_ = false;
   std::uint64_t inode_ = 0;
   std::string mark_;

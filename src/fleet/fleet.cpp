@@ -96,8 +96,11 @@ class Fleet {
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
-    shares_cores_ = spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size();
-    if (shares_cores_ && !spec.paced && !spec.lockstep) scheduler_.emplace(cores);
+    const auto at_once = spec.pinned ? std::min<std::size_t>(items_.size(), spec.at_once) : 0;
+    // With a core each, they still trade the slow ones.
+    if (at_once >= std::max<std::size_t>(cores.size(), 2) && !spec.paced && !spec.lockstep)
+      scheduler_.emplace(cores);
+    shares_cores_ = scheduler_ || at_once > cores.size();
     core_queue_ = shared_array<sim::CoreWish>(items_.size());
     if (spec.lockstep) {
       marshal_.emplace(sim::Lockstep(*spec.lockstep, shared_array<sim::Lockstep::Shared>(1)[0],

@@ -26,7 +26,8 @@ disk::LogOptions log_options(const vehicle::Vehicle& vehicle, std::function<Nano
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const Nanos relief = deploy::relief_of(stream);
     const auto messages_in = [&](Nanos time) {
-      const auto gained = relief * (time * haste / protocol::core::relief_gap(relief) + 1);
+      const auto gained =
+          relief * (time * haste / protocol::core::relief_gap(deploy::kAfterSurge, relief) + 1);
       return static_cast<std::uint64_t>(std::ceil((time + gained) * haste / gap) + 2) * stream.burst;
     };
     // A message may be ordered after one that was submitted a deadline later.

@@ -34,7 +34,8 @@ bool may_be_missed(const fs::path& path) {
   if (!fs::is_directory(path, unreadable)) return fs::is_regular_file(path, unreadable) && !is_library(path);
   const fs::path back = fs::relative(path.parent_path(), path, unreadable);
   const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
-  return !leads_in_a_circle && path.filename() != ".git" && path.filename() != "__pycache__" &&
+  // A repository's objects would crowd out all else, and Python would read its cache unasked.
+  return !leads_in_a_circle && path.parent_path().filename() != ".git" && path.filename() != "__pycache__" &&
          ::access(path.c_str(), X_OK) == 0 && !shard::is_claimed(path);
 }
 
@@ -95,7 +96,7 @@ Decoys::Decoys(const Workplace& place) : place_(place), uses_(kReads | IN_MODIFY
 void Decoys::lay(const Job& job) {
   for (const auto& [name, file] : job.on_path) folders_on_path_.insert(fs::path(file).parent_path());
   lay_one(kStrangersFile);
-  for (const std::string& file : job.unsent) lay_one(file);
+  for (const std::string& file : job.surroundings.unsent) lay_one(file);
 }
 
 fs::path Decoys::decoy_of(const std::string& file) const {

@@ -12,6 +12,7 @@
 #include "pool/decoys.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
 
 namespace kestrel::pool {
 namespace {
@@ -46,6 +47,16 @@ bool is_own_output(const fs::path& path) {
   return fs::equivalent(path, "/dev/stdout", no_file) || fs::equivalent(path, "/dev/stderr", no_file);
 }
 
+constexpr const char* kLatin1 = "ISO-8859-1";
+
+std::vector<std::string> recoded(std::vector<std::string> names, const char* from, const char* to) {
+  for (std::string& name : names) name = vehicle::convert(name, from, to).text;
+  return names;
+}
+
+// A job's description is JSON.
+bool can_travel(const std::string& name) { return Json::parse(text_of(name)) == name; }
+
 // Adds its folders too, which may be empty. It follows links, but not in a circle.
 void add_folder(Paths& paths, const fs::path& folder, Paths above = {}) {
   if (paths.size() > kMostFiles || !above.insert(fs::canonical(folder)).second) return;
@@ -55,6 +66,7 @@ void add_folder(Paths& paths, const fs::path& folder, Paths above = {}) {
     // These change while the job runs, and would make the same command another job.
     if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(path) || is_own_output(path))
       continue;
+    if (!can_travel(name)) continue;  // it gets a decoy
     if (is_file(path)) paths.insert(path);
     if (std::error_code unreadable; fs::is_directory(path, unreadable)) add_folder(paths, path, above);
   }
@@ -94,6 +106,14 @@ void note_written(Job& job, fs::file_time_type began, bool also_code) {
 }
 
 }  // namespace
+
+void to_json(Json& json, const Surroundings& surroundings) {
+  json = {{"unsent", recoded(surroundings.unsent, kLatin1, "UTF-8")}, {"written", surroundings.written}};
+}
+
+void from_json(const Json& json, Surroundings& surroundings) {
+  surroundings = {recoded(json.at("unsent"), "UTF-8", kLatin1), json.at("written")};
+}
 
 std::string sha256_of(std::string_view bytes) {
   std::array<std::uint8_t, 32> digest{};
@@ -141,6 +161,8 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
   std::uint64_t total = 0;
   job.folders = {fs::current_path()};
   for (const fs::path& path : paths) {
+    if (!can_travel(path))
+      throw InputError(fmt::format("{:?} cannot go to the pool, since its name is not UTF-8", path.string()));
     if (fs::is_directory(path)) {
       job.folders.push_back(name_of(path));
     } else if (by_name.emplace(name_of(path), path).second) {
@@ -159,7 +181,7 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
       so_far /= step;
     }
   }
-  job.unsent = unsent_files(job);
+  job.surroundings.unsent = unsent_files(job);
   const fs::file_time_type began = fs::file_time_type::clock::now();
   fly_first();
   std::erase_if(job.files, [&](const File& file) { return !is_file(by_name.at(file.path)); });
@@ -167,6 +189,7 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
     const std::string bytes = read_bytes(by_name.at(file.path));
     file.sha256 = sha256_of(bytes);
     file.bytes = bytes.size();
+    job.surroundings.written.push_back(fs::last_write_time(by_name.at(file.path)).time_since_epoch().count());
   }
   // These flights are short, so even a module that has changed in them is the programs' own work.
   note_written(job, began, true);

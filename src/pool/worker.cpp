@@ -5,6 +5,7 @@
 #include <cmath>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <thread>
 
 #include "pool/expiry.hpp"
@@ -86,7 +87,7 @@ class Worker {
   }
 
   void run() {
-    std::vector<std::jthread> threads;
+    std::list<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
     threads.emplace_back([this] { store_outcomes(); });
     threads.emplace_back([this] { probe_disk(); });
@@ -377,7 +378,8 @@ class Worker {
     } catch (const Refused& error) {
       job.copy.clear_if_unused();
       const std::lock_guard lock(mutex_);
-      refuse(job, error.what());
+      // A refusal is of one posting, and the next may ask for less.
+      if (posting.queue == job.posting.queue) refuse(job, error.what());
     } catch (const Unavailable&) {
       std::this_thread::sleep_for(kEmptyQueuePause);
     } catch (const LetGo&) {

@@ -144,7 +144,7 @@ struct Holding {
     state_applied,  // `sum.weighted` inputs, from the first to the last of those positions
     state_saved,    // at the mark `first`. `sum.weighted` is a digest of the image.
     state_loaded,   // likewise
-    state_in_step,  // as of `first`. `sum.weighted` is 1 after on_doubt.
+    state_in_step,  // as of `first`. `sum.weighted` is on_doubt's position plus 1, or 0.
     state_out_of_step,
   };
   Nanos at{};

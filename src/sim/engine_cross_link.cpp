@@ -4,10 +4,8 @@
 
 namespace kestrel::sim {
 
-// They are caught up first, so that it follows the timers of its instant whenever their last turn was.
 void Engine::show_datagram(NodeSet receivers, ByteSpan datagram) {
   if (receivers == 0) return;
-  catch_up(receivers);
   if (log_end_ >= room_until_) make_room();
   node::for_each_piece(datagram, [&](const can::Frame& head, const can::FdPart& part) {
     can::Event piece{.at = now_, .frame = head};

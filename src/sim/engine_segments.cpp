@@ -3,12 +3,10 @@
 
 namespace kestrel::sim {
 
-// They are caught up first, so that the event follows the timers of its instant whenever their last turn was.
 void Engine::show_segment_event(wire::Report report) {
   report.edge = wire::Edge::segment;
   const NodeSet gateways = report.receivers | report.senders;
   for_each_node(gateways & stalled_, [&](NodeId node) { seats_[node].backlog.value().add(report); });
-  catch_up(gateways);
   if (log_end_ >= room_until_) make_room();
   log(report);
   catch_up(gateways);

@@ -327,7 +327,8 @@ record::Position log_start(const fs::path& run, const vehicle::Vehicle& vehicle)
   return vehicle.hardware.disk_retention ? verify::disk_log(run).retained_from : 0;
 }
 
-verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info, NodeSet ungathered) {
+verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info, NodeSet ungathered,
+                                  const verify::ScanOptions& options) {
   const NodeSet remote = remote_disks_of(run, info);
   const record::Lineage lineage = remote != 0 ? lineage_of_log(run, info.lineage) : info.lineage;
   NodeSet awaited = ungathered;
@@ -339,7 +340,7 @@ verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& in
   });
   // Up to f may be gone for good, and the rest must then have everything.
   if (awaited != 0 && (awaited == remote || std::popcount(awaited) > info.vehicle.bound.crashes)) return {};
-  return verify::disk_log(own_disks(run, lineage));
+  return verify::disk_log(own_disks(run, lineage), options);
 }
 
 }  // namespace kestrel::store

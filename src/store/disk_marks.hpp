@@ -5,7 +5,7 @@
 
 #include "disk/medium.hpp"
 #include "record/run.hpp"
-#include "verify/recovered_log.hpp"
+#include "verify/disk_log.hpp"
 
 namespace kestrel::store {
 
@@ -58,6 +58,6 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path
 record::Position log_start(const std::filesystem::path& run, const vehicle::Vehicle& vehicle);
 // The log on its own disks. It has nothing to scan while the disks of other machines have yet to be gathered.
 verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info,
-                                  NodeSet ungathered = 0);
+                                  NodeSet ungathered = 0, const verify::ScanOptions& options = {});
 
 }  // namespace kestrel::store

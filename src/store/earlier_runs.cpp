@@ -9,6 +9,7 @@
 #include "link/disk_lock.hpp"
 #include "link/launcher.hpp"
 #include "record/outline.hpp"
+#include "store/check_note.hpp"
 #include "store/disk_marks.hpp"
 #include "store/move_note.hpp"
 #include "store/moving.hpp"
@@ -24,6 +25,7 @@ namespace fs = std::filesystem;
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
 constexpr std::array kRunFiles{"summary.json",
                                "report.html",
+                               kCheckNote,
                                "record.kr",
                                record::kVolumeFolder,
                                kJournalFile,

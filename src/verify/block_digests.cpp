@@ -163,6 +163,10 @@ void BlockDigests::compare(Position position, const record::HistoryEntry& entry)
   if ((position != stride_.next || position == stride_.end) && !begin_stride(position)) return;
   *stride_.found_to = ++stride_.next;
   const std::uint64_t hash = entry.hash_at(position);
+  if (stride_.block == nullptr || stride_.block->due) {
+    compared_.sum.add(position, hash);
+    ++compared_.count;
+  }
   if (const std::uint64_t known = stride_.block != nullptr ? stride_.block->hashes[position % kBlock] : 0) {
     if (known != hash && changed_.count++ == 0) changed_.first = position;
     return;
@@ -171,6 +175,30 @@ void BlockDigests::compare(Position position, const record::HistoryEntry& entry)
   sum.plain -= hash;
   sum.weighted -= hash * position;
   ++sum.found;
+}
+
+// All but the last span are taken for equal, so that what is left is its share of that one.
+void BlockDigests::skip_to(Position end, Summed summed) {
+  compared_ = summed;
+  for (const auto& [first, stop] : held_) {
+    if (first < end) found_[first] = std::min(stop, end);
+  }
+  for (const auto& [number, block] : blocks_) {
+    for (Position position = number * kBlock; const std::uint64_t hash : block.hashes) {
+      if (hash != 0 && block.due && position < end) {
+        summed.sum.add(position, -hash);
+        --summed.count;
+      }
+      ++position;
+    }
+  }
+  for (auto& [start, sum] : sums_) {
+    if (start >= end) break;
+    const Summed share = start < span_of(end) ? Summed{{sum.plain, sum.weighted}, sum.count} : summed;
+    sum = {sum.plain - share.sum.plain, sum.weighted - share.sum.weighted, sum.count, share.count};
+    summed = {{summed.sum.plain - share.sum.plain, summed.sum.weighted - share.sum.weighted},
+              summed.count - share.count};
+  }
 }
 
 BlockDigests::Discrepancy BlockDigests::missing(Position from, Position until) const {

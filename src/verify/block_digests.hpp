@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "record/events.hpp"
+#include "verify/recovered_log.hpp"
 
 namespace kestrel::verify {
 
@@ -47,13 +47,18 @@ class BlockDigests {
                                                    const record::EntrySum& sum) const;
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
   void compare(record::Position position, const record::HistoryEntry& entry);
+  // What it has been given so far, of all that is folded or due to be. No later part of the run adds to that.
+  [[nodiscard]] const Summed& compared() const { return compared_; }
+  // In place of giving it the log below `end` again: what compared() was there.
+  void skip_to(record::Position end, Summed summed);
   [[nodiscard]] Discrepancy missing(record::Position from,
                                     record::Position until = ~record::Position{0}) const;
   [[nodiscard]] Discrepancy changed() const;
   // Entries of the log of which changed() can say nothing, since the log has only a part of their span.
   [[nodiscard]] std::uint64_t uncompared() const;
 
-  KESTREL_SAVED_EXCEPT((widens_, found_, changed_, stride_), span_, log_from_, held_, blocks_, due_, sums_);
+  KESTREL_SAVED_EXCEPT((widens_, found_, changed_, stride_, compared_), span_, log_from_, held_, blocks_,
+                       due_, sums_);
 
  private:
   using Runs = std::map<record::Position, record::Position>;  // first to one past the last
@@ -112,6 +117,7 @@ class BlockDigests {
   std::map<record::Position, Sum> sums_;      // by the start of the span
   Discrepancy changed_;                       // in the blocks
   Stride stride_;
+  Summed compared_;
 };
 
 }  // namespace kestrel::verify

@@ -5,6 +5,7 @@
 #include "disk/agreed_log.hpp"
 #include "disk/disk_log.hpp"
 #include "record/bodies.hpp"
+#include "verify/log_scan.hpp"
 
 namespace kestrel::verify {
 
@@ -14,17 +15,29 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
   return line;
 }
 
-RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
-  auto opened = std::make_shared<std::optional<disk::AgreedLog>>(disks);
-  const auto unread = std::make_shared<bool>();
-  // Each further reading of crosswise buses scans it afresh.
-  const auto scan = [disks, opened, unread](const RecoveredLog::Visit& visit) {
-    disk::AgreedLog log = *opened ? *std::exchange(*opened, std::nullopt) : disk::AgreedLog(disks);
-    while (const auto logged = log.next()) {
-      visit(logged->position, recorded(logged->entry));
-      if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks, const ScanOptions& options) {
+  const std::optional<CheckedLog>& checked = options.checked;
+  const auto part = [](bool is_known) { return is_known ? std::optional(disk::Range{}) : std::nullopt; };
+  auto opened = std::make_shared<disk::AgreedLog>(disks, part(checked.has_value()));
+  const bool is_known =
+      checked && opened->retained_from() == 0 && opened->version_below(checked->end) == checked->version;
+  if (checked && !is_known) *opened = disk::AgreedLog(disks);
+  const auto to_note = std::make_shared<CheckedLog>();
+  if (const record::Position end = opened->retained_from() == 0 ? opened->settled_end() : 0; end != 0) {
+    if (const auto version = opened->version_below(end)) *to_note = {end, *version};
+  }
+
+  const auto open_twin = [disks, part = part(is_known)]() -> std::optional<disk::AgreedLog> {
+    std::vector<std::shared_ptr<disk::Medium>> twins;
+    for (const auto& medium : disks) {
+      if (!twins.emplace_back(medium->twin())) return std::nullopt;
     }
-    *unread |= log.may_hold_more();
+    return disk::AgreedLog(twins, part);
+  };
+  const auto unread = std::make_shared<bool>();
+  const auto scan = [opened, open_twin, unread, threads = options.threads](const disk::RangeSet& parts,
+                                                                           const RecoveredLog::Visit& visit) {
+    *unread |= scan_log(*opened, open_twin, threads, parts, visit);
   };
   const auto written_until = [disks] {
     std::chrono::seconds date{};
@@ -33,11 +46,14 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
     return date + std::chrono::seconds(1);
   };
   return {scan,
-          (*opened)->retained_from(),
+          opened->retained_from(),
           {},
           [disks] { return disk::AgreedLog(disks).retained_from(); },
           written_until,
-          unread};
+          unread,
+          [disks] { return disk::AgreedLog(disks).stream_ends(); },
+          is_known ? *checked : CheckedLog{},
+          to_note};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {

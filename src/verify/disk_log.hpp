@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <thread>
 #include <vector>
 
 #include "disk/medium.hpp"
@@ -11,8 +12,14 @@
 
 namespace kestrel::verify {
 
+struct ScanOptions {
+  std::optional<CheckedLog> checked{};  // by an earlier verdict. It may be out of date.
+  std::size_t threads = std::thread::hardware_concurrency();
+};
+
 // The log on a run's disks: what `kestrel log` prints.
-RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks,
+                      const ScanOptions& options = {});
 RecoveredLog disk_log(const std::filesystem::path& directory);
 
 // A disk's entry as a record would have it.

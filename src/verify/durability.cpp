@@ -16,6 +16,8 @@ void Durability::on_holding(const record::Holding& holding, const Copies& copies
                        context_->name(holding.node), context_->vehicle.streams[stale->stream].name),
            holding.at);
   }
+  if (old_end_ != 0 && (holding.kind == dropped || holding.kind == inventory))
+    latest_.forget_below(std::min(holding.end, old_end_));
   if (holding.kind == read_back || holding.kind == fetched) {
     read_backs_.push_back(holding);
     judge_read_backs(delivered_end_);
@@ -132,6 +134,9 @@ void Durability::on_delivered(record::Position position, const record::HistoryEn
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
                            Nanos submitted) {
   if (const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention) {
+    const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(accept.at));
+    if (part != context_->parts.end() && part->second.is_before("0.8.0"))
+      old_end_ = std::max(old_end_, accept.position + 1);
     young_.add(submitted, accept.position);
     young_.forget_before(accept.at - *retention);
   }
@@ -166,6 +171,19 @@ record::Position Durability::first_promised(const RecoveredLog& log) const {
   return kept ? log.retained_from : *oldest;
 }
 
+void Durability::judge_last_messages(const RecoveredLog& log, record::Position dropped_to) {
+  const std::vector<record::Position>& owed = latest_.ends();
+  const auto is_dropped = [&](record::Position end) { return end > old_end_ && end <= dropped_to; };
+  if (!log.stream_ends || std::ranges::none_of(owed, is_dropped)) return;
+  const std::vector<record::Position> found = log.stream_ends();
+  BlockDigests::Discrepancy lost;
+  for (std::size_t stream = 0; stream < owed.size(); ++stream) {
+    if (is_dropped(owed[stream]) && found[stream] < owed[stream] && lost.count++ == 0)
+      lost.first = owed[stream] - 1;
+  }
+  report(Promise::durability, "lost", lost, "the disks lack a stream's last message, which was accepted");
+}
+
 void Durability::finish(const RecoveredLog& log) {
   judge_read_backs(~record::Position{0});
   context_->verdict.had_disks = static_cast<bool>(log.scan);
@@ -179,11 +197,24 @@ void Durability::finish(const RecoveredLog& log) {
   record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
-  fetched_.begin_scan();
-  log.scan([&](record::Position position, const record::HistoryEntry& entry) {
+  const record::Position from = log.checked.end;
+  accepted_.skip_to(from, log.checked.accepted);
+  delivered_.skip_to(from, log.checked.delivered);
+  CheckedLog note = log.to_note && log.to_note->end >= from ? *log.to_note : log.checked;
+  bool is_summed = false;
+  disk::RangeSet parts = fetched_.begin_scan();
+  parts.add({from, ~record::Position{0}});
+  log.scan(parts, [&](record::Position position, const record::HistoryEntry& entry) {
+    if (previous != position) fetched_.on_logged(position, entry);
+    if (position < from) {
+      previous = position;
+      return;
+    }
+    if (position >= note.end && !std::exchange(is_summed, true))
+      note = {note.end, note.version, accepted_.compared(), delivered_.compared()};
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;
     // The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept.
-    if (position > promised_from && previous < position - 1) {
+    if (position > std::max(promised_from, from) && previous < position - 1) {
       const bool skips = delivered_.holds(position - 1) && !accepted_.holds(position - 1);
       skipped = skips ? std::optional(position - 1) : std::nullopt;
     }
@@ -192,7 +223,6 @@ void Durability::finish(const RecoveredLog& log) {
       last_hole = *skipped;
       skipped.reset();
     }
-    if (previous != position) fetched_.on_logged(position, entry);
     previous = position;
     accepted_.compare(position, entry);
     delivered_.compare(position, entry);
@@ -206,6 +236,7 @@ void Durability::finish(const RecoveredLog& log) {
   }
   report(Promise::durability, "lost", accepted_.missing(promised_from),
          "the disks lack the message that was accepted");
+  judge_last_messages(log, promised_from);
   if (accepted_.missing(promised_from).count == 0) context_->verdict.uncompared = accepted_.uncompared();
   report(Promise::durability, "hole", holes, "the disks lack what was delivered before an accepted message");
   report(Promise::durability, "changed", accepted_.changed(),
@@ -213,6 +244,10 @@ void Durability::finish(const RecoveredLog& log) {
   report(Promise::agreement, "log-differs", delivered_.changed(),
          "the disks hold something other than what was delivered");
   report(Promise::agreement, "disks-differ", conflicts, "two disks hold different entries");
+  const auto is_broken = [this](Promise promise) { return context_->verdict[promise].breaches != 0; };
+  if (log.to_note && log.to_note->end != 0)
+    *log.to_note =
+        is_summed && !is_broken(Promise::durability) && !is_broken(Promise::agreement) ? note : CheckedLog{};
 }
 
 }  // namespace kestrel::verify

@@ -27,7 +27,7 @@ class Durability {
   void finish(const RecoveredLog& log);
 
   KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,
-                       lost_, disks_, read_backs_, fetched_, latest_);
+                       lost_, disks_, read_backs_, fetched_, latest_, old_end_);
 
  private:
   struct Disk {
@@ -43,6 +43,7 @@ class Durability {
   void judge_drop(const record::Holding& dropped, const Copies& copies);
   void forget_dropped(const record::Holding& dropped);
   void judge_read_backs(record::Position up_to);
+  void judge_last_messages(const RecoveredLog& log, record::Position dropped_to);
   void judge_fetched(const record::Holding& fetched);
   void report_fetched(const record::Holding& fetched, const BlockDigests::Discrepancy& found);
   // Where the log must begin at the latest.
@@ -62,6 +63,7 @@ class Durability {
   std::deque<record::Holding> read_backs_;  // and fetches, waiting for their entries to reach delivered_
   FetchedSpans fetched_;
   LatestFetches latest_;
+  record::Position old_end_ = 0;  // of what releases before 0.8.0 accepted, which dropped last messages
 };
 
 }  // namespace kestrel::verify

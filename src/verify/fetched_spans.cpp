@@ -10,9 +10,14 @@ void FetchedSpans::add(const record::Holding& fetched) {
   uncompared_ += fetched.end - fetched.first;
 }
 
-void FetchedSpans::begin_scan() {
-  for (const auto& [sum, span] : spans_) edges_.insert(edges_.end(), {span.first, span.end});
+disk::RangeSet FetchedSpans::begin_scan() {
+  disk::RangeSet parts;
+  for (const auto& [sum, span] : spans_) {
+    edges_.insert(edges_.end(), {span.first, span.end});
+    parts.add({span.first, span.end});
+  }
   std::ranges::sort(edges_, std::greater());
+  return parts;
 }
 
 void FetchedSpans::pass_edges(record::Position up_to) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "disk/range_set.hpp"
 #include "record/events.hpp"
 
 namespace kestrel::verify {
@@ -13,8 +14,8 @@ class FetchedSpans {
  public:
   void add(const record::Holding& fetched);
 
-  // Give it the whole log once, in rising positions, between these two.
-  void begin_scan();
+  // Give it the log once, in rising positions, between these two. The first returns the parts that it needs.
+  disk::RangeSet begin_scan();
   void on_logged(record::Position position, const record::HistoryEntry& entry) {
     if (!edges_.empty()) take(position, entry);
   }

@@ -122,12 +122,20 @@ void Gateways::judge(bool at_end) {
   }
 }
 
+bool Gateways::serves(const Segment& segment, StreamId stream) const {
+  const vehicle::Mapping* mapping = plan_of(segment).mapping_of(context_->vehicle.original(stream));
+  return mapping != nullptr ? !mapping->command : plan_of(segment).has_report(stream);
+}
+
 void Gateways::take(const record::Event& event) {
   pass_time(event.at);
   for (Segment& segment : segments_) {
     const std::optional<NodeId> station = plan_of(segment).station_of(event.node);
     if (!station) continue;
     if (event.kind == record::EventKind::submit) check_pace(segment, *station, event);
+    // Timeliness judges the refusal itself. Readings are held up and lost behind it, and told as gaps.
+    if (event.kind == record::EventKind::refuse && serves(segment, event.stream))
+      segment.refused_at = event.at;
     if (event.kind != record::EventKind::excluded) continue;
     segment.gateways[*station].member_since = kNever;
     segment.outage.add(event.at);
@@ -158,6 +166,11 @@ void Gateways::follow_log(Nanos overdue) {
     for (Segment& segment : segments_) {
       if (is_newest && next.entry.is_view()) {
         segment.served = plan_of(segment).first_in(next.entry.members()) != kNoNode;
+        // One that is cut off or babbles may never learn of its removal.
+        for (std::size_t station = 0; Gateway & gateway : segment.gateways) {
+          if (!contains(next.entry.members(), plan_of(segment).gateways[station++]))
+            gateway.member_since = kNever;
+        }
         if (restarts) segment.outage.add(next.at);
         if (restarts || !segment.served) settle(segment, next.position, vehicle::Fate::uncertain, next.at);
       }
@@ -205,7 +218,7 @@ void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
     if (command == segment.commands.end() || command->position != position) continue;
     command->late |= entry.late;
     if (entry.late) segment.errors.add(at);
-    if (!command->sent) command->given = at;
+    if (!command->sent()) command->given = at;
   }
 }
 

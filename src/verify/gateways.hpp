@@ -82,11 +82,12 @@ class Gateways {
     Nanos given{};
     Nanos busy_before{};  // Segment::busy
     Nanos passed_over{};  // for so long the segment was idle, though nothing kept it back
-    bool late = false;    // at some gateway
-    bool sent = false;
+    Nanos sent_at = kNever;
+    bool late = false;  // at some gateway
     bool overtaken = false;
 
-    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, late, sent, overtaken);
+    [[nodiscard]] bool sent() const { return sent_at != kNever; }
+    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, sent_at, late, overtaken);
   };
   // The commands that make one and the same frame, which the segment cannot tell apart.
   struct Tally {
@@ -146,6 +147,7 @@ class Gateways {
     Trouble outage{};       // of a gateway, but for a crash
     Trouble errors{};       // in single frames, and late commands
     Nanos crashed_at = kLongAgo;
+    Nanos refused_at = kLongAgo;   // a reading or a report
     Nanos silenced_at = kLongAgo;  // a report could last have been held up
     Nanos busy{};                  // in all
     Nanos idle_since{};
@@ -155,12 +157,14 @@ class Gateways {
     bool served = false;  // the view has a gateway
 
     KESTREL_SAVED(id, gateways, readings, commands, tallies, set_points, newest_written, cable_fault, outage,
-                  errors, crashed_at, silenced_at, busy, idle_since, forgotten_at, burst_frames, ended_at,
-                  served);
+                  errors, crashed_at, refused_at, silenced_at, busy, idle_since, forgotten_at, burst_frames,
+                  ended_at, served);
   };
 
   void start_afresh();
   void pass_time(Nanos now);
+  // Whether a gateway submits that stream for that segment.
+  [[nodiscard]] bool serves(const Segment& segment, StreamId stream) const;
   void take(const record::Event& event);
   void take(const record::Delivery& delivery);
   // As far as it has no hole, or the lines after that are so old.
@@ -202,6 +206,7 @@ class Gateways {
   void settle(Segment& segment, record::Position through, vehicle::Fate fate, Nanos at);
   void settle(Segment& segment, const Command& command, vehicle::Fate fate, Nanos at);
   [[nodiscard]] bool had_its_chance(const Segment& segment, const Command& command) const;
+  static void pass_write_on(Segment& segment);
   void note_idle(Segment& segment, Nanos until);
   void check_wait(Segment& segment, const Command& command);
   void forget_tallies(Segment& segment);

@@ -50,21 +50,36 @@ void Gateways::take_command(Segment& segment, const record::HistoryEntry& entry,
 
 void Gateways::settle(Segment& segment, record::Position through, Fate fate, Nanos at) {
   for (; !segment.commands.empty() && segment.commands.front().position <= through;
-       segment.commands.pop_front())
+       segment.commands.pop_front()) {
     settle(segment, segment.commands.front(), fate, at);
+    if (fate != Fate::written) pass_write_on(segment);
+  }
+}
+
+// A write goes to the oldest of equal commands. If that one is not told to be written, it may be a later
+// one's.
+void Gateways::pass_write_on(Segment& segment) {
+  const Command& first = segment.commands.front();
+  Nanos spare = first.sent_at;
+  for (auto one = segment.commands.begin() + 1; one != segment.commands.end() && spare != kNever; ++one) {
+    if (one->frame != first.frame) continue;
+    if (spare < one->given) return;
+    one->passed_over = std::min(one->passed_over, spare - one->given);
+    std::swap(spare, one->sent_at);
+  }
 }
 
 // A command waits for nothing else than its licence and the segment.
 void Gateways::note_idle(Segment& segment, Nanos until) {
   const Nanos since = std::exchange(segment.idle_since, std::max(segment.idle_since, until)) + slack({});
-  if (since >= until || segment.commands.empty() || segment.commands.back().sent) return;
+  if (since >= until || segment.commands.empty() || segment.commands.back().sent()) return;
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const vehicle::Segment& plan = plan_of(segment);
   const Nanos licence =
       tells_ ? vehicle.licence_wait(plan, vehicle.deadline(vehicle.streams[plan.reports])) : Nanos{0};
   for (Command& one : segment.commands) {
     const Nanos from = std::max(since, one.given + licence + slack({}));
-    if (!one.sent)
+    if (!one.sent())
       one.passed_over += std::max(std::min(until, one.given + plan.command_timeout) - from, Nanos{0});
   }
 }
@@ -185,9 +200,9 @@ void Gateways::check_write(Segment& segment, Tally& tally, const record::Segment
   Crossings& figures = figures_of(tally.stream);
   ++figures.crossed;
   const auto command = std::ranges::find_if(
-      segment.commands, [&](const Command& one) { return !one.sent && one.frame == line.frame; });
+      segment.commands, [&](const Command& one) { return !one.sent() && one.frame == line.frame; });
   if (command != segment.commands.end()) {
-    command->sent = true;
+    command->sent_at = line.at;
     figures.slowest = std::max(figures.slowest, line.at - command->given);
   }
   const NodeSet devices = plan.devices_of(*plan.mapping_of(tally.stream));

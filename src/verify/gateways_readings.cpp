@@ -31,7 +31,8 @@ void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
       frame.witnesses |= only(station);
   }
   readings.countable += 2;
-  if (frame.sent) ++figures_of(mapping.stream).offered;
+  // Only a babbler goes on after the end.
+  if (frame.sent && frame.queued <= segment.ended_at) ++figures_of(mapping.stream).offered;
 
   // It is no new frame if it is another station's line of the same, or a retransmission with a counter.
   const Nanos near = is_real ? vehicle.bound.removal / 8 : Nanos{0};
@@ -80,7 +81,8 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
   const bool is_known = std::ranges::count(readings.pending, submit.data, &Frame::data) == 1;
   if (is_known && submit.at <= frame->at + slack({})) readings.prompt_at = submit.at;
   if (is_known && submit.at > frame->at + gap_of(stream) + 2 * slack(gap_of(stream)) && tells_ &&
-      is_faultless(segment, since)) {
+      is_faultless(segment, since) && segment.refused_at < since &&
+      std::ranges::none_of(segment.gateways, &Gateway::going)) {
     blame(segment, Promise::no_silent_failure, "reading-held", frame->at,
           fmt::format("a reading of {} was submitted only at {}", stream.name, millis(submit.at)));
   }
@@ -197,10 +199,10 @@ void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame,
                       4 * vehicle.hardware.deadline_recovery();
   const bool has_crashed = segment.crashed_at >= since;
   if (frame.sent && is_calm(segment, since) && !segment.errors.since(since) && readings.too_fast_at < since &&
-      !(has_crashed && (is_twin || readings.no_room_at >= since)))
+      segment.refused_at < since && !(has_crashed && (is_twin || readings.no_room_at >= since)))
     return fail("though the device kept its pace and a gateway was at work");
   if (is_twin) return;
-  if (is_stuck && has_one_sound_gateway(segment, since))
+  if (is_stuck && has_one_sound_gateway(segment, since) && segment.refused_at < since)
     return fail("nor any later one, though a gateway heard them");
   while (!readings.gaps.empty() &&
          (readings.gaps.front().first < frame.at || readings.gaps.front().second == 0))

@@ -25,8 +25,6 @@ class LatestFetches {
   // At the end of an answer, returns the first message that it owed.
   std::optional<Stale> on_holding(const record::Holding& holding) {
     using enum record::Holding::Kind;
-    if (holding.kind == dropped || holding.kind == inventory)
-      dropped_to_ = std::max(dropped_to_, holding.end);
     if (holding.kind == latest_asked) owed_[holding.node] = ends_;
     if (holding.kind != latest_given && holding.kind != latest_done) return std::nullopt;
     std::vector<record::Position>& owed = owed_[holding.node];
@@ -35,17 +33,26 @@ class LatestFetches {
         owed[holding.sum.plain] = 0;
       return std::nullopt;
     }
-    const auto first = std::ranges::find_if(owed, [&](record::Position end) { return end > dropped_to_; });
+    const auto first = std::ranges::find_if(owed, [](record::Position end) { return end != 0; });
     if (first == owed.end()) return std::nullopt;
     return Stale{static_cast<StreamId>(first - owed.begin()), *first - 1};
   }
 
-  KESTREL_SAVED(ends_, owed_, dropped_to_);
+  // Those below there are gone for good.
+  void forget_below(record::Position limit) {
+    const auto is_gone = [&](record::Position end) { return end <= limit; };
+    std::ranges::replace_if(ends_, is_gone, 0);
+    for (auto& [node, owed] : owed_) std::ranges::replace_if(owed, is_gone, 0);
+  }
+
+  // By stream: just after its last accepted message, or 0.
+  [[nodiscard]] const std::vector<record::Position>& ends() const { return ends_; }
+
+  KESTREL_SAVED(ends_, owed_);
 
  private:
   std::vector<record::Position> ends_;                    // by stream: just after its last accepted message
   std::map<NodeId, std::vector<record::Position>> owed_;  // likewise, or 0 once that node has been given it
-  record::Position dropped_to_ = 0;                       // by some disk, under a retention limit
 };
 
 }  // namespace kestrel::verify

@@ -3,16 +3,33 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "disk/range_set.hpp"
 #include "record/events.hpp"
 
 namespace kestrel::verify {
 
+// Entries of the log, taken together.
+struct Summed {
+  record::EntrySum sum;
+  std::uint64_t count = 0;
+};
+
+// Below `end`, a verdict has found the disks to be as the record says.
+struct CheckedLog {
+  record::Position end = 0;
+  std::uint64_t version = 0;  // see disk::AgreedLog::version_below
+  Summed accepted{};          // see BlockDigests::compared
+  Summed delivered{};
+};
+
 // The agreed log as recovered from the disks alone.
 struct RecoveredLog {
   using Visit = std::function<void(record::Position, const record::HistoryEntry&)>;
-  // In rising positions; a position that two disks disagree on comes twice. If empty, no disks are checked.
-  std::function<void(const Visit&)> scan;
+  // Those parts, in rising positions; a position that two disks disagree on comes twice. If empty, no disks
+  // are checked.
+  std::function<void(const disk::RangeSet&, const Visit&)> scan;
   record::Position retained_from = 0;  // under the user's retention limit
   // The same before the record was read. The disks of a run that is still going have moved on since.
   std::optional<record::Position> retained_earlier{};
@@ -22,6 +39,13 @@ struct RecoveredLog {
   std::function<Nanos()> written_until{};
   // A scan has met read errors, which may pass.
   std::shared_ptr<const bool> unread{};
+  // By stream: just after the last of its messages that some disk can read, or 0.
+  std::function<std::vector<record::Position>()> stream_ends{};
+  // What an earlier verdict has checked, and has not changed since.
+  CheckedLog checked{};
+  // What this one may note for the next. The checker adds the sums, or clears it if it finds anything
+  // wrong.
+  std::shared_ptr<CheckedLog> to_note{};
 };
 
 }  // namespace kestrel::verify

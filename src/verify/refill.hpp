@@ -34,7 +34,7 @@ class Refill {
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_bytes_, accepted_frames_,
                        accepts_, correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_,
-                       disk_faults_, disks_may_be_old_, reported_, unlisted_, next_due_);
+                       disk_faults_, disks_may_be_old_, reported_, unlisted_, next_due_, last_accepts_);
 
  private:
   using Position = record::Position;
@@ -56,6 +56,8 @@ class Refill {
     return full_disks_ & holders.real & ~holders.synced;
   }
   [[nodiscard]] Nanos time_of_an_entry() const;
+  // Those below the retention limit are as long as so many mean entries.
+  [[nodiscard]] double last_messages() const;
   // Those disks that the ideal refill has made whole count as lost no longer.
   void count_refilled();
   // Draws the conclusions from copies_, and notes how things stand from now on.
@@ -72,7 +74,8 @@ class Refill {
   std::set<Position> era_starts_{0};
   Position used_ = 0;  // one past the highest delivered
   Position retained_from_ = 0;
-  std::vector<double> plain_bits_;  // by stream
+  std::vector<double> plain_bits_;             // by stream
+  std::map<StreamId, Position> last_accepts_;  // only under a retention limit
   double accepted_bits_ = 0;
   std::uint64_t accepted_bytes_ = 0;
   std::uint64_t accepted_frames_ = 0;

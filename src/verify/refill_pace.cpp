@@ -31,7 +31,8 @@ const vehicle::Vehicle& RefillPace::vehicle_now() const {
   return part != context_->parts.end() && part->second.vehicle ? *part->second.vehicle : context_->vehicle;
 }
 
-NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry) {
+NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry,
+                          double last_messages) {
   running_ = false;
   if (replaced_ == 0) return 0;
   Situation& situation = context_->situation;
@@ -59,11 +60,12 @@ NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double b
     verdict[Promise::recovery].tested = true;
   });
 
-  if (!needed_) needed_ = entries * time_of_an_entry;
+  if (!needed_)
+    needed_ = entries * time_of_an_entry + std::chrono::round<Nanos>(last_messages * time_of_an_entry);
   if (situation.spare_time() - spare_then_ >= *needed_) copied_at_ = std::min(copied_at_, situation.now());
   const NodeSet owed = replaced_ & fit_ & neglected & ~late_;
   running_ = owed != 0;
-  const double bytes = static_cast<double>(entries) * bytes_of_an_entry;
+  const double bytes = (static_cast<double>(entries) + last_messages) * bytes_of_an_entry;
   const std::optional<Nanos> linked_since = link_.overdue(vehicle_now(), since_, situation.now(), bytes);
   if (owed == 0) return whole;
   if (copied_at_ != kNever &&

@@ -15,8 +15,8 @@ class RefillPace {
   void on_replaced(NodeSet nodes);
   // A further fault gives each disk all of its time again.
   void start_over();
-  // Returns the disks that have become whole.
-  NodeSet judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry);
+  // Returns the disks that have become whole. `last_messages`: below the retention limit, in mean entries.
+  NodeSet judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry, double last_messages);
   LinkPace& link() { return link_; }
   // Whether some disk's time is running out.
   [[nodiscard]] bool running() const { return running_; }

@@ -10,6 +10,7 @@ using Kind = record::Holding::Kind;
 constexpr std::size_t kImagesKept = 8;
 constexpr std::size_t kInputsKept = 1 << 18;
 constexpr std::size_t kPassedOverKept = 1 << 12;
+constexpr record::Position kUntilADelivery = ~record::Position{0};
 
 void keep_newest(auto& items, std::size_t most) {
   while (items.size() > most) items.erase(items.begin());
@@ -37,14 +38,11 @@ void States::take(const State& state, const record::Holding& line) {
   if (line.kind == Kind::state_applied) on_applied(state, line);
   if (line.kind == Kind::state_saved) on_saved(state, line);
   if (line.kind == Kind::state_in_step) on_in_step(state, line);
-  if (line.kind == Kind::state_out_of_step) figures(state).in_step &= ~only(line.node);
+  if (line.kind == Kind::state_out_of_step) leave_step(state, line.node, line.at);
   if (line.kind != Kind::state_loaded) return;
   const auto image = seen.images.find({line.first, line.sum.weighted});
   contents = image != seen.images.end() ? image->second : Contents{line.first, {}};
-  const auto other = seen.images.lower_bound({line.first, 0});
-  if (image != seen.images.end() || other == seen.images.end() || other->first.first != line.first ||
-      other == seen.images.begin())
-    return;
+  if (image != seen.images.end() || line.first < seen.images_from) return;
   context_->breach(Promise::agreement, "state-image", line.at, [&] {
     return CheckContext::Description{fmt::format("{} loaded an image of {} that nobody saved at position {}",
                                                  context_->name(line.node), state.name, line.first)};
@@ -96,6 +94,7 @@ void States::on_saved(const State& state, const record::Holding& line) {
   Contents& image = seen.images.try_emplace({line.first, line.sum.weighted}, contents).first->second;
   if (contents.lacking.size() < image.lacking.size()) image = contents;
   if (seen.images.size() <= kImagesKept) return;
+  seen.images_from = std::max(seen.images_from, seen.images.begin()->first.first + 1);
   keep_newest(seen.images, kImagesKept);
   seen.known_from = std::max(seen.known_from, seen.images.begin()->first.first);
   seen.inputs.erase(seen.inputs.begin(), seen.inputs.lower_bound(seen.known_from));
@@ -108,8 +107,16 @@ void States::on_in_step(const State& state, const record::Holding& line) {
   pass_to(state, line, line.first);
   const bool doubted = line.sum.weighted != 0;
   tally.doubts += doubted ? 1 : 0;
+  // A doubt is handed on for ever, so it excuses further inputs only after a further wait.
+  const bool has_waited =
+      state.patience && std::ranges::any_of(seen.replicas, [&](const auto& one) {
+        return one.second.joined_at && one.second.out_of_step_since <= line.at - *state.patience;
+      });
   for (const Position position : std::exchange(replica.contents.lacking, {})) {
-    if (doubted && state.patience) continue;
+    if (doubted && position >= line.sum.weighted - 1 && (has_waited || position < seen.doubted_end)) {
+      seen.doubted_end = std::max(seen.doubted_end, position + 1);
+      continue;
+    }
     seen.forgone.insert(position);
     const auto input = seen.passed_over.find(position);
     if (input == seen.passed_over.end() || !input->second) continue;
@@ -130,11 +137,21 @@ void States::on_in_step(const State& state, const record::Holding& line) {
   }
   if (line.first != 0 && tally.in_step == 0) {
     ++tally.rebuilds;
-    tally.slowest_rebuild = std::max(tally.slowest_rebuild, took);
+    // All come into step with one seed, in no certain order.
+    for (const auto& [node, waiting] : seen.replicas)
+      tally.slowest_rebuild = std::max(tally.slowest_rebuild, line.at - waiting.joined_at.value_or(line.at));
   } else if (line.first != 0) {
     ++tally.joins;
   }
-  if (replica.joined_at) tally.in_step |= only(line.node);
+  if (!replica.joined_at) return;
+  tally.in_step |= only(line.node);
+  replica.out_of_step_since = kNever;
+}
+
+void States::leave_step(const State& state, NodeId node, Nanos at) {
+  Nanos& since = states_[state.first_stream].replicas[node].out_of_step_since;
+  since = std::min(since, at);
+  if (context_->verdict.states.contains(state.first_stream)) figures(state).in_step &= ~only(node);
 }
 
 void States::on_accept(const State& state, const record::Event& accept) {
@@ -168,6 +185,7 @@ void States::on_delivery(const record::Delivery& delivery) {
   catch_up(delivery.at);
   for (const State& state : declared()) {
     Replication& seen = states_[state.first_stream];
+    if (seen.images_from == kUntilADelivery) seen.images_from = delivery.first;
     for (Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
       if (position >= seen.known_from && state.has_input(context_->vehicle.original(entry.stream)))
         seen.inputs.try_emplace(seen.inputs.end(), position, false);
@@ -194,6 +212,9 @@ void States::on_fault(const record::Fault& fault) {
   for (const State& state : declared()) {
     stop_timing(state);
     if (fault.kind == record::FaultKind::power_cycle) on_gone(state, ~NodeSet{0});
+    // The record of a run that was killed may lack its last images, up to the next delivery.
+    if (fault.kind == record::FaultKind::power_cycle && context_->breaks_off_at(fault.at))
+      states_[state.first_stream].images_from = kUntilADelivery;
     if (fault.kind == record::FaultKind::crash && fault.node != kNoNode) on_gone(state, only(fault.node));
   }
 }
@@ -205,7 +226,7 @@ void States::on_gone(const State& state, NodeSet nodes) {
     if (!contains(nodes, node)) continue;
     replica.joined_at.reset();
     replica.is_overdue = false;
-    if (context_->verdict.states.contains(state.first_stream)) figures(state).in_step &= ~only(node);
+    leave_step(state, node, context_->situation.now());
   }
 }
 

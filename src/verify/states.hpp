@@ -42,8 +42,9 @@ class States {
     std::optional<Nanos> joined_at;
     bool is_timed = false;  // another was in step then, and no fault has come since
     bool is_overdue = false;
+    Nanos out_of_step_since{};  // or kNever
 
-    KESTREL_SAVED(contents, joined_at, is_timed, is_overdue);
+    KESTREL_SAVED(contents, joined_at, is_timed, is_overdue, out_of_step_since);
   };
   struct Replication {
     std::map<Position, bool> inputs;       // delivered lately, and whether each is accepted
@@ -53,14 +54,18 @@ class States {
     std::map<std::pair<Position, std::uint64_t>, Contents> images;  // by mark and digest
     std::map<NodeId, Replica> replicas;
     NodeSet members = 0;
+    Position doubted_end = 0;  // of the inputs that a replica has given up on, after its patience
+    Position images_from = 0;  // `images` has all from here on
 
-    KESTREL_SAVED(inputs, passed_over, forgone, known_from, images, replicas, members);
+    KESTREL_SAVED(inputs, passed_over, forgone, known_from, images, replicas, members, doubted_end,
+                  images_from);
   };
 
   void take(const vehicle::State& state, const record::Holding& line);
   void on_applied(const vehicle::State& state, const record::Holding& line);
   void on_saved(const vehicle::State& state, const record::Holding& line);
   void on_in_step(const vehicle::State& state, const record::Holding& line);
+  void leave_step(const vehicle::State& state, NodeId node, Nanos at);
   void on_accept(const vehicle::State& state, const record::Event& accept);
   void on_gone(const vehicle::State& state, NodeSet nodes);
   void pass_to(const vehicle::State& state, const record::Holding& line, Position end);

@@ -126,6 +126,10 @@ Json crossings_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
   return streams;
 }
 
+std::string slowest_of(const Crossings& sum) {
+  return sum.crossed == 0 ? "" : ", the slowest in " + millis(sum.slowest);
+}
+
 std::string crossings_text(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
   std::string text;
   for (const vehicle::Segment& segment : vehicle.segments) {
@@ -144,10 +148,10 @@ std::string crossings_text(const vehicle::Vehicle& vehicle, const Verdict& verdi
       dropped += one.fates[static_cast<std::size_t>(vehicle::Fate::dropped)];
       uncertain += one.fates[static_cast<std::size_t>(vehicle::Fate::uncertain)];
     }
-    text += fmt::format("  segment   {}: {} readings sent and {} delivered, the slowest in {}\n",
-                        segment.name, readings.offered, readings.crossed, millis(readings.slowest));
-    text += fmt::format("            {} commands delivered and {} written, the slowest in {}\n",
-                        commands.offered, commands.crossed, millis(commands.slowest));
+    text += fmt::format("  segment   {}: {} readings sent and {} delivered{}\n", segment.name,
+                        readings.offered, readings.crossed, slowest_of(readings));
+    text += fmt::format("            {} commands delivered and {} written{}\n", commands.offered,
+                        commands.crossed, slowest_of(commands));
     if (readings.in_gaps + dropped + uncertain == 0) continue;
     text += fmt::format(
         "            programs were told of {} readings in gaps, and {} commands dropped and {} uncertain\n",

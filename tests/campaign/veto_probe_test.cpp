@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "aims.hpp"
 #include "protocol/core/codec/control.hpp"
@@ -12,7 +13,7 @@
 namespace kestrel::campaign {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 using vehicle::FaultKind;
 using vehicle::Random;
 
@@ -234,13 +235,14 @@ class Judge : public record::Observer {
       missed |= is_cut_off(reader, one);
     }
     if (missed) return Outcome::objection_missed;
-    const bool jammed = std::ranges::any_of(faults_, [&](const record::Fault& one) {
-      const vehicle::Vehicle& vehicle = dispute_.job.vehicle;
-      return one.at <= at &&
-             (is_outage(one) || (one.kind == FaultKind::babble && !vehicle.hardware.guardian) ||
-              (one.kind == FaultKind::burst && one.frames > vehicle.bound.omissions));
-    });
-    return jammed ? Outcome::objection_lost : Outcome::delivered;
+    // Dead buses are like idle ones to a reader, and a babbler's first frame like any other until it ends.
+    const std::vector<record::Attempt> babbles = frames_of_kind(run_, "foreign");
+    const bool lost =
+        std::ranges::any_of(faults_,
+                            [&](const record::Fault& one) { return one.at <= at && is_outage(one); }) ||
+        std::ranges::any_of(babbles | std::views::take(1),
+                            [&](const record::Attempt& one) { return one.start <= at && at <= one.end; });
+    return lost ? Outcome::objection_lost : Outcome::delivered;
   }
 
   // Some vehicles have one dead bus throughout.
@@ -262,14 +264,17 @@ class Judge : public record::Observer {
     return nodes & dispute_.witnesses;
   }
 
-  // Those that the fault has not kept from their say: by `at`, the reader has had a veto that was sent after
-  // the fault, or one that leaves nothing to add.
+  // Those that the fault has not kept from their say: by `at` the reader has had their veto, and no read-back
+  // has followed while the fault lasted. From the rest it has heard only what it would if they had sent those
+  // bytes, missed a frame and then failed.
   [[nodiscard]] NodeSet vetoers_heard(NodeId reader, const record::Fault& fault, Nanos at) const {
     NodeSet nodes = 0;
-    for (const record::Attempt& one : frames_of_kind(run_, "veto")) {
+    for (const record::Attempt& one : run_.attempts) {
       if (one.start <= dispute_.sent.start || one.end > at || !reaches(one, reader)) continue;
-      const protocol::core::msg::Veto told = protocol::core::kVeto.value(one.frame);
-      if (one.start >= fault.until || (told.complete != 0 && told.frames <= 1)) nodes |= one.senders;
+      if (one.kind.data() == "veto"sv) nodes |= one.senders;
+      if (one.kind.data() != "read_back"sv || one.start >= fault.until) continue;
+      const StreamId stream = protocol::core::kReadBack.value(one.frame).stream;
+      nodes &= ~only(dispute_.job.vehicle.streams[stream].sender);
     }
     return nodes;
   }
@@ -284,9 +289,12 @@ class Judge : public record::Observer {
   // From all the senders of that frame.
   [[nodiscard]] bool is_cut_off(NodeId reader, const record::Attempt& frame) const {
     return reader != kNoNode && std::ranges::any_of(faults_, [&](const record::Fault& fault) {
-             if (fault.at >= frame.end || fault.until <= frame.start) return false;
-             if (fault.kind == FaultKind::split)
-               return (frame.senders & (contains(fault.side, reader) ? fault.side : ~fault.side)) == 0;
+             if (fault.at >= frame.end) return false;
+             if (fault.kind == FaultKind::split) {
+               const NodeSet side = contains(fault.side, reader) ? fault.side : ~fault.side;
+               return (frame.senders & side) == 0 && fault.until > frame.start;
+             }
+             if (fault.until <= frame.start) return false;
              return (fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off) &&
                     fault.node == reader;
            });
@@ -306,14 +314,6 @@ void keep(const sim::Job& job, const std::string& name) {
   std::ofstream(fmt::format("{}/{}-scenario.toml", folder, name)) << to_toml(job.scenario, job.vehicle);
 }
 
-// Open bugs, which need no assent of the sender. Each must still fail, so that its cure is noticed.
-std::set<std::string> known_failures(Rig rig) {
-  if (rig == Rig::kestrel_9)
-    return {"Kestrel9-both_buses_down-in-round-11-4", "Kestrel9-both_buses_down-in-objection-14-3"};
-  if (rig == Rig::slow_software) return {"SlowSoftware-majority_split-in-vetoes-13-3"};
-  return {};
-}
-
 class VetoProbe : public testing::TestWithParam<Rig> {};
 
 TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
@@ -322,8 +322,6 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
   const int wanted = setting("KESTREL_PROBES", 60);
   std::map<std::string, std::array<int, 5>> counts;
   const int first = setting("KESTREL_FIRST_PROBE", 1);
-  std::set<std::string> known =
-      first == 1 && wanted >= 60 ? known_failures(GetParam()) : std::set<std::string>{};
   for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {
     Random random(seed);
     Random for_early(-seed);
@@ -351,13 +349,12 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
           ++counts[probe][static_cast<int>(outcome)];
           if (outcome != Outcome::delivered) continue;
           const std::string name = fmt::format("{}-{}-{}", probe, seed, here);
-          EXPECT_EQ(known.erase(name), 1U) << name << " delivered wrong bytes";
+          ADD_FAILURE() << name << " delivered wrong bytes";
           keep(job, name);
         }
       }
     }
   }
-  EXPECT_THAT(known, testing::IsEmpty()) << "These are cured.";
   EXPECT_EQ(counts.size(), kSecondNames.size() + 2 * static_cast<std::size_t>(Second::minority_split));
   for (const auto& [probe, count] : counts) {
     const auto [stopped, silenced, missed, lost, delivered] = count;

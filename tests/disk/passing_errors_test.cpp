@@ -52,7 +52,9 @@ TEST(PassingErrors, NothingIsDroppedThatWasNotReadBack) {
         for (int sync = 0; sync < before; ++sync) disk.append();
         disk.medium->all_bad = true;
         Entry entry;
-        if (fetched) ASSERT_EQ(disk.log->read(disk.log->retained_from(), {&entry, 1}), 0);
+        if (fetched) {
+          ASSERT_EQ(disk.log->read(disk.log->retained_from(), {&entry, 1}), 0);
+        }
         for (int sync = 0; sync < length; ++sync) disk.append();
         disk.medium->all_bad = false;
         const Position spell_ended = disk.end;

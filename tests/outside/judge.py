@@ -161,7 +161,13 @@ def latest_beginning(folder: Path, vehicle: Vehicle) -> int:
     if vehicle.retention_us >= NEVER:
         return 0
     logs = (disk_alone(folder, int(disk.name[-2:])) for disk in folder.glob("disks/node-??"))
-    return max((log[0]["pos"] for log in logs if log), default=0)
+    return max(map(beginning, logs), default=0)
+
+
+def beginning(log: list[Line]) -> int:
+    """Each stream's last message is kept apart from the rest."""
+    last = {line["stream"]: line["pos"] for line in log if "stream" in line}
+    return next((line["pos"] for line in log if last.get(line.get("stream")) != line["pos"]), 0)
 
 
 def spare_share(folder: Path, verdict: Verdict) -> float:

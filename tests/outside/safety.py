@@ -99,10 +99,13 @@ def check_log(history: History, log_lines: list[Line], kept_from: int) -> None:
     for pos, entry in log.items():
         if history.agreed.get(pos, entry) != entry:
             history.flag("Agreement", "log-differs", f"position {pos}")
+    last = {line["stream"]: line["pos"] for line in log_lines if "stream" in line}
     for message in history.messages.values():
         if message.outcome != "accept":
             continue
-        dropped = message.pos not in log and expired(message.outcomes[0]["pos"], message.t)
+        position = message.outcomes[0]["pos"]
+        is_superseded = last.get(message.stream, 0) > position
+        dropped = message.pos not in log and is_superseded and expired(position, message.t)
         if log.get(message.pos) != message.entry and not dropped:
             history.flag("Durability", "lost", f"{message} at position {message.pos}")
     check_log_holes(history, sorted(log), expired)

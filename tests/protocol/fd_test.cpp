@@ -158,8 +158,11 @@ TEST(Fd, AJoinerGetsBackEachFrameThatHasPassedWithItsWholeFold) {
     const can::Frame frame = folded({.id = 5, .dlc = code}, bytes.data());
     ASSERT_TRUE(passed.add(frame, bytes.data(), {}));
     int seen = 0;
-    passed.for_each([&](const can::Frame& kept, Payload payload, Nanos /*at*/) {
-      seen += kept == frame && std::ranges::equal(payload.of(kept), Payload(bytes.data()).of(frame)) ? 1 : 0;
+    passed.for_each([&](const can::Event& kept) {
+      seen += kept.frame == frame && std::ranges::equal(Payload(kept.payload).of(kept.frame),
+                                                        Payload(bytes.data()).of(frame))
+                  ? 1
+                  : 0;
     });
     EXPECT_EQ(seen, 1) << int{code};
   }

@@ -38,7 +38,7 @@ TEST(Formats, AStrangeSizeMeansAFormatWhoseSealThenFails) {
 }
 
 TEST(Formats, FieldsGoLowestFirstAndAreCutToTheirWidths) {
-  const std::uint64_t length = 0x1234;
+  std::uint64_t length = 0x1234;  // not a constant, of which the compiler would warn
   const can::Frame frame = kStand.frame(300, {length, 2, 3, 1, 0xFD}, 7);
   EXPECT_EQ(low_bits(word_of(frame), 31), 0x034U | 2U << 9 | 3U << 18 | 1U << 27 | 5U << 28);
   const msg::Stand read = kStand.value(frame);

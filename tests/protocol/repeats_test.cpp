@@ -20,7 +20,7 @@ class Repeats : public testing::Test {
     return bench.passed.back();
   }
   bool comes_about_in_time(const std::function<bool()>& done, const can::Frame& repeated, Nanos gap) {
-    for (const Nanos end = bench.now() + kRecovery; bench.now() < end;) {
+    for (const Nanos end = bench.now() + deploy::kRecovery; bench.now() < end;) {
       for (NodeId node = 0; node < bench.plan().nodes; ++node) {
         if (bench[node].running()) bench[node].hear(repeated);
       }

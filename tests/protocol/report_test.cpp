@@ -1,44 +1,56 @@
-// What a report's frame makes of its range.
-#include "protocol/core/log/report.hpp"
+// What a report's frame makes of a disk's runs.
+#include "protocol/core/copies/report.hpp"
 
 #include "log_bench.hpp"
 
 namespace kestrel::protocol::core::bench {
 namespace {
 
+const std::array<Position, 5> kFirsts{0, era_base(2) - 5, era_base(900) + 12345, era_base(70'000),
+                                      kLastPosition / 2 + 999};
+
 Report heard(const Report& report) {
   const can::Frame frame = report.frame(plan(), plan().id(Kind::ask, 1), 3);
-  EXPECT_EQ(plan().use_of(frame).kind, Kind::ask);
+  EXPECT_EQ(plan().use_of(plan().veiled(frame)).kind, Kind::ask);
+  EXPECT_TRUE(plan().is_veiled(plan().veiled(frame)));
   EXPECT_EQ(Ask::read(frame).query, Query::report);
   return Report::read(frame);
 }
 
-TEST(Reports, NeverClaimMoreThanIsHeldOrLessThanIsLacked) {
-  for (const Position first : {Position{0}, era_base(2) - 5, era_base(900) + 12345}) {
+Position end_heard(Range run, bool holds) {
+  const Report report = heard({.from = run.first, .holds = holds, .ends = {run.end}, .runs = 1});
+  EXPECT_TRUE(report.from == run.first && report.holds == holds && report.runs == 1);
+  return report.ends[0];
+}
+
+TEST(Reports, TellOfTheFirstRunAndNeverClaimMoreThanIsHeld) {
+  for (const Position first : kFirsts) {
     for (Position length = 1; first + length < kLastPosition; length += length / 7 + 1) {
-      const Range range{first, first + length};
-      const Range held = heard({range}).range;
-      const Range lacked = heard({range, 0b010}).range;
-      EXPECT_TRUE(held.first == first && lacked.first == first);
-      EXPECT_TRUE(held.end > first && held.end <= range.end && lacked.end >= range.end) << length;
-      EXPECT_TRUE(length > 2'000'000 || lacked.end - held.end <= length / 60) << length;
+      const Range run{first, first + length};
+      const Position held = end_heard(run, true);
+      EXPECT_TRUE(held > first && held <= run.end) << first << " " << length;
+      EXPECT_GT(end_heard(run, false), first);
+      if (length > 1'000 || spans_eras(run) || first >= era_base(70'000)) continue;
+      EXPECT_TRUE(held == run.end && end_heard(run, false) == run.end) << first << " " << length;
     }
   }
 }
 
 TEST(Reports, CrossTheHoleBetweenTwoErasInAFewSteps) {
-  for (Position length = 1; length < era_base(3); length += length / 7 + 1) {
-    int steps = 0;
-    for (Position from = 0; from < length; from = heard({{from, length}}).range.end) ++steps;
-    EXPECT_LE(steps, 6) << length;
+  for (const bool holds : {false, true}) {
+    for (Position length = 1; length < era_base(3); length += length / 7 + 1) {
+      int steps = 0;
+      for (Position from = 0; from < length; from = end_heard({from, length}, holds)) ++steps;
+      EXPECT_LE(steps, 6) << length;
+    }
   }
 }
 
-TEST(Reports, NameEverySeatOrWhatWasKept) {
-  EXPECT_EQ(heard({{7, 9}, 0x1FF}).without, 0x1FF);
-  const Report complaint = heard({{7, 9}, 0b010, 999, true});
-  EXPECT_TRUE(complaint.complains);
-  EXPECT_EQ(complaint.kept, 999);
+TEST(Reports, TellSeveralGapsAtOnce) {
+  const Report told{.from = 700, .lost = true, .ends = {730, 741, 790, 802, kLastPosition}, .runs = 5};
+  const Report report = heard(told);
+  EXPECT_TRUE(report.lost && !report.holds && report.runs == told.runs);
+  EXPECT_EQ(report.ends, told.ends);
 }
 
 }  // namespace

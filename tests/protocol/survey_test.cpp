@@ -203,6 +203,53 @@ TEST_F(Replay, OfDroppedPositionsStaysProvisionalAfterEveryDiskWasReplaced) {
   EXPECT_THAT(answer.positions, ElementsAre(limit));
 }
 
+struct Chosen : LogBench {
+  Chosen() {
+    for (int i = 0; i < 200; ++i) {
+      order(kSample);
+      if (i % 100 == 50) modes.push_back(order(kMode));
+    }
+    run(100ms);
+  }
+  auto words_told() { return std::ranges::count(asks, Query::choice, &Ask::query); }
+
+  std::vector<Position> modes;
+};
+
+TEST_F(Chosen, IsToldOnceAndAgainToAComputerThatHasForgottenIt) {
+  for (const int told : {1, 1, 2}) {
+    if (told == 2) restart(0);
+    const Answer answer = fetch(Query::chosen, {0, end});
+    EXPECT_EQ(answer.provisional, std::nullopt);
+    EXPECT_EQ(answer.positions, modes);
+    EXPECT_EQ(words_told(), told);
+  }
+}
+
+TEST_F(Chosen, TakesNoPageOfAnEarlierChoice) {
+  fetch(Query::chosen, {0, end});
+  sensor().chosen = kSample;
+  EXPECT_EQ(fetch(Query::chosen, {0, end}).positions.size(), 200);
+}
+
+TEST_F(Chosen, IsProvisionalFromWhereItIsCalledOff) {
+  before_answer = [&](const Ask& /*ask*/) { sensor().fetcher.call_off(); };
+  const Answer answer = replay();
+  EXPECT_LT(answer.positions.size(), end);
+  EXPECT_EQ(answer.provisional, answer.positions.size());
+  EXPECT_EQ(sensor().fetcher.unbroken_end(), answer.positions.size());
+}
+
+TEST_F(Chosen, IsUnbrokenOverEntriesThatAreOnTooFewDisks) {
+  const Position lone = order(kSample, 0b001);
+  order(kMode, 0b001);
+  const Position hole = end;
+  set_view(0b011);
+  begin_era();
+  EXPECT_EQ(fetch(Query::chosen, {0, end}).provisional, lone);
+  EXPECT_EQ(sensor().fetcher.unbroken_end(), hole);
+}
+
 struct Latest : LogBench {
   Latest() {
     for (Position* position : {&mode, &sample, &mode, &sample}) {
@@ -225,6 +272,20 @@ TEST_F(Latest, DoesNotComeFromADiskThatIsBeingRefilled) {
   media[0] = disk::memory_medium();
   restart(0);
   copy({sample, end}, 0b001);
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+}
+
+TEST_F(Latest, WaitsForAShortRefillIfEveryDiskLacksSomething) {
+  mode = order(kMode, 0b110);
+  const Position missed = order(kSample, 0b101);
+  order(kSample, 0b011);
+  sample = order(kSample);
+  run(50ms);
+  before_answer = [&, mended_at = now + 300ms](const Ask& /*ask*/) {
+    if (now >= mended_at) copy({missed, missed + 1}, 0b010);
+  };
   const Answer answer = fetch_latest();
   EXPECT_EQ(answer.provisional, std::nullopt);
   EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
@@ -275,13 +336,13 @@ TEST_F(Latest, IsRightWhicheverReadsFailAsThePageIsWritten) {
   EXPECT_GE(struck, 128);
 }
 
-TEST_F(Latest, IsProvisionalIfRetentionDropsAStreamMeanwhile) {
+TEST_F(Latest, IsWholeAndFinalIfRetentionPassesAStreamMeanwhile) {
   meanwhile([&](Seat /*seat*/) {
     for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(sample);
   });
   const Answer answer = fetch_latest();
-  EXPECT_EQ(answer.provisional, 0);
-  EXPECT_THAT(answer.positions, ElementsAre(sample));
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
 }
 
 TEST_F(Latest, IsNotTakenFromAPageThatWasWrittenBeforeTheCall) {

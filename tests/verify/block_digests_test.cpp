@@ -35,6 +35,24 @@ BlockDigests compared(BlockDigests digests, Position wrong, Position first = 500
   return digests;
 }
 
+// The spans have widened since, and blocks have been folded.
+TEST(BlockDigests, GoOnFromWhatAnEarlierVerdictHasCompared) {
+  constexpr Position kLater = 6 * kEnd;
+  for (const Position cut : {Position{0}, Position{4096}, kEnd / 2 + 7, kEnd - 1000, kEnd - 3}) {
+    BlockDigests digests;
+    add(digests, 0, kEnd);
+    const Summed summed = compared(digests, kLater, 0, cut).compared();
+    const Position era = Position{1} << 30;
+    add(digests, era, era + kLater);
+    digests.skip_to(cut, summed);
+    for (const Position wrong : {cut + 1, era + 5, kLater}) {
+      const BlockDigests found = compared(compared(digests, wrong, cut), wrong, era, era + kLater);
+      EXPECT_EQ(found.missing(0).count + found.uncompared(), 0) << cut;
+      EXPECT_EQ(found.changed().first, wrong == kLater ? 0 : wrong) << cut;
+    }
+  }
+}
+
 TEST(BlockDigests, FindAChangeInTheSpanWhereTheLogBegins) {
   const BlockDigests digests = all_but(kEnd);
   EXPECT_EQ(compared(digests, kEnd).changed().count, 0);

@@ -79,6 +79,32 @@ TEST_F(Replicas, AreExcusedByADoubtOnlyWithPatience) {
   EXPECT_THAT(story_.breaches(), IsEmpty());
 }
 
+TEST_F(Replicas, AreNotExcusedByADoubtOfALaterPosition) {
+  story_.vehicle().states[0].patience = 1ms;
+  const Position lacked = story_.send(kRate);
+  story_.power_cycle();
+  tell(kFcA, state_loaded, mark_, kDigest);
+  tell(kFcA, state_in_step, story_.send(kAngle), lacked + 2);
+  EXPECT_THAT(story_.breaches(), ElementsAre("durability/state-lacks-input"));
+}
+
+TEST_F(Replicas, AreNotExcusedByADoubtBeforeTheirPatienceIsOver) {
+  story_.vehicle().states[0].patience = 10s;
+  story_.send(kRate);
+  rebuild({}, true);
+  EXPECT_THAT(story_.breaches(), ElementsAre("durability/state-lacks-input"));
+}
+
+TEST_F(Replicas, MustNotLoadAnImageOfAMarkAtWhichNoneWasSaved) {
+  tell(kFcB, state_loaded, story_.send(kAngle), kDigest);
+  EXPECT_THAT(story_.breaches(), ElementsAre("agreement/state-image"));
+}
+
+TEST_F(Replicas, MustNotLoadOtherBytesAtTheOldestMark) {
+  tell(kFcB, state_loaded, mark_, kDigest + 1);
+  EXPECT_THAT(story_.breaches(), ElementsAre("agreement/state-image"));
+}
+
 TEST_F(Replicas, MustNotLackAnInputThatIsAcceptedLater) {
   const record::Event message = story_.submit(kRate);
   const Position position = story_.order(message);

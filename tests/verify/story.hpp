@@ -186,7 +186,7 @@ class Story {
   [[nodiscard]] Verdict judge() const {
     Checker checker(info_);
     tell(checker);
-    const auto scan = [&](const RecoveredLog::Visit& visit) {
+    const auto scan = [&](const disk::RangeSet& /*parts*/, const RecoveredLog::Visit& visit) {
       for (const auto& [position, entry] : log) {
         visit(position, entry);
         if (position == disks_differ_at) visit(position, HistoryEntry::view(1));

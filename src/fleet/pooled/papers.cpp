@@ -35,7 +35,7 @@ void write_paper(const fs::path& file, const Json& paper) {
 Json paper_of(const Submitted& submitted) {
   return {{"job", submitted.job},
           {"command", submitted.command},
-          {"unsent", submitted.job.unsent},
+          {"surroundings", submitted.job.surroundings},
           {"rehearsal", submitted.job.rehearsal}};
 }
 
@@ -77,7 +77,10 @@ std::optional<Submitted> read_submitted(const fs::path& folder) {
   if (!fs::exists(job_file(folder))) return std::nullopt;
   return read_paper(job_file(folder), [](const Json& paper) {
     Submitted submitted{paper.at("job"), paper.at("command")};
-    submitted.job.unsent = paper.at("unsent");
+    // Up to 0.7.0 it had only the names.
+    submitted.job.surroundings = paper.contains("unsent")
+                                     ? pool::Surroundings{paper.at("unsent")}
+                                     : paper.at("surroundings").get<pool::Surroundings>();
     submitted.job.rehearsal = paper.value("rehearsal", pool::Rehearsal{});
     return submitted;
   });

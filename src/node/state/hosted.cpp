@@ -28,9 +28,9 @@ class StateReport final : public StateWitness {
   }
   void on_saved(const Image& image) override { tell(state_saved, image.mark(), digest_of(image)); }
   void on_loaded(const Image& image) override { tell(state_loaded, image.mark(), digest_of(image)); }
-  void on_in_step(Position position, bool doubted) override {
+  void on_in_step(Position position, Position doubt) override {
     in_step_ = true;
-    tell(state_in_step, position, doubted ? 1 : 0);
+    tell(state_in_step, position, doubt == kNowhere ? 0 : doubt + 1);
   }
   void on_out_of_step() override {
     in_step_ = false;

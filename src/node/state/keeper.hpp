@@ -14,7 +14,7 @@ class StateWitness {
   virtual void on_applied(Position position) = 0;
   virtual void on_saved(const Image& image) = 0;
   virtual void on_loaded(const Image& image) = 0;
-  virtual void on_in_step(Position position, bool doubted) = 0;
+  virtual void on_in_step(Position position, Position doubt) = 0;
   virtual void on_out_of_step() = 0;
 
  protected:
@@ -55,11 +55,11 @@ class Keeper {
            image_.bytes().size());
   }
   // It may lack accepted inputs from there on.
-  void doubt(Position from) { doubt_ = from; }
+  void doubt(Position from) { doubt_ = std::min(doubt_, from); }
 
   void enter_step(Position position) {
     machine_.target->in_step_ = true;
-    if (witness_ != nullptr) witness_->on_in_step(position, doubt_ != kNowhere);
+    if (witness_ != nullptr) witness_->on_in_step(position, doubt_);
     if (doubt_ != kNowhere) machine_.call<&Machine::on_doubt>(doubt_);
     machine_.call<&Machine::on_in_step>(position);
   }

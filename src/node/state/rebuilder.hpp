@@ -4,6 +4,7 @@
 // Any entry of any disk is agreed, so it can be applied. A position that has no entry is passed only once a
 // final replay has shown that nothing there is or will be accepted. Until then the rebuilder is *blocked*,
 // and only `patience_ms` lets it go on. A computer reads its own disk, and asks the others only for the gaps.
+// Its replays are of the state's streams alone.
 #pragma once
 
 #include "node/state/keeper.hpp"
@@ -29,11 +30,7 @@ class Rebuilder {
   };
 
   Rebuilder(Keeper& keeper, protocol::Store* disk, std::span<std::uint8_t> room)
-      : keeper_(keeper), state_(keeper.state()), disk_(disk), gathered_(room) {
-    for (const StreamId input : state_.inputs)
-      longest_window_ = std::min<Position>(
-          longest_window_, room.size() / (Backlog::kBytesEach + keeper.vehicle().streams[input].bytes));
-  }
+      : keeper_(keeper), state_(keeper.state()), disk_(disk), gathered_(room) {}
 
   // The state or the image is about to be used for something else.
   void abandon() {
@@ -60,18 +57,22 @@ class Rebuilder {
   }
   // It has been blocked for longer than the disks take to settle a restart.
   [[nodiscard]] bool is_stuck() const { return blocked_since_ != kNever && pause_ == kLongestPause; }
+  // It leaves the work to a replica with a better disk, for now.
+  [[nodiscard]] bool is_deferring() const { return is_deferring_; }
   [[nodiscard]] Position next() const { return next_; }
 
   // It lasts until the next work(). Call on_asked if it is granted.
   [[nodiscard]] std::optional<Fetch> wish() const { return phase_ == Phase::idle ? std::nullopt : wish_; }
-  void on_asked() {
-    asked_ = std::exchange(wish_, std::nullopt);
-    unbroken_end_ = given_end_ = next_;
-    provisional_ = kNowhere;
-  }
+  void on_asked() { asked_ = std::exchange(wish_, std::nullopt); }
+  // Those of its replays.
+  [[nodiscard]] StreamSet streams() const;
   void on_fetched(Position position, const Entry& entry);
-  void on_provisional(Position from) { provisional_ = std::min(provisional_, from); }
-  void on_fetch_done(const Outlook& outlook);
+  // The rest of the fetch under way is of no use.
+  [[nodiscard]] bool has_enough() const {
+    return !asked_ || (gathered_.overflowed() && (phase_ != Phase::seeking || keeper_.image().is_whole()));
+  }
+  // See Stack::unbroken_end.
+  void on_fetch_done(const Outlook& outlook, Position unbroken_end);
 
  private:
   enum class Phase : std::uint8_t {
@@ -81,9 +82,8 @@ class Rebuilder {
     following
   };
 
-  // Each that comes full is followed by a longer one.
-  static constexpr Position kFirstWindow = 64;
-  static constexpr Position kLongestWindow = 1024;
+  // Of a *near* replay, which is enough for what a restart leaves on other disks alone.
+  static constexpr Position kNearPositions = 192;
   // Of its own disk, so that no callback is long. That is over ten times as fast as any bus adds to it.
   static constexpr int kEntriesInASlice = 64;
   static constexpr Nanos kBetweenSlices = std::chrono::microseconds(200);
@@ -94,6 +94,10 @@ class Rebuilder {
   // With every computer there, the disks settle a hole in far less.
   static constexpr int kRejoinsToSettle = 5;
 
+  Nanos defer(const Outlook& outlook) {
+    is_deferring_ = true;
+    return outlook.now + kLeastPause;
+  }
   void start_at(Position checkpoint);
   void take(Position position, const Entry& entry);
   void advance(Position to);
@@ -107,21 +111,17 @@ class Rebuilder {
   const vehicle::State& state_;
   protocol::Store* disk_;
   Backlog gathered_;  // the inputs that it has read, and not yet applied
-  Position longest_window_ = kLongestWindow;
-  Position window_ = kFirstWindow;
   Phase phase_ = Phase::idle;
   Position next_ = 0;    // it has read all before this
   Position newest_ = 0;  // the checkpoint of any receipt, or 0
   Position receipt_at_ = 0;
   Position lost_ = 0;  // one that had a receipt, and yet is not whole in the log
   Position doubt_ = kNowhere;
-  bool in_hole_ = false;  // the last window had no entry
+  bool is_deferring_ = false;
+  bool is_far_ = false;  // a near replay has not been enough
 
   std::optional<Fetch> wish_;
   std::optional<Fetch> asked_;
-  Position unbroken_end_ = 0;  // of that fetch's entries
-  Position given_end_ = 0;
-  Position provisional_ = kNowhere;
   int replays_ = 0;  // since it last looked for a checkpoint
 
   Nanos blocked_since_ = kNever;
@@ -133,6 +133,7 @@ class Rebuilder {
 
 inline Nanos Rebuilder::work(const Outlook& outlook) {
   wish_.reset();
+  is_deferring_ = false;
   if (asked_) return kNever;
   if (disk_ != nullptr)
     for_each_receipt(state_, *disk_, [this](Position position, Receipt one) { on_receipt(position, one); });
@@ -148,7 +149,7 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (phase_ == Phase::locating && (own_from(0).first == 0 || own_hole_end(0) != 0)) start_at(0);
   const bool defers = outlook.now < outlook.defers_until;
   if (phase_ == Phase::locating) {
-    if (defers) return outlook.now + kLeastPause;  // its disk may yet show where the log begins
+    if (defers) return defer(outlook);  // its disk may yet show where the log begins
     wish_.emplace();
     return kNever;
   }
@@ -162,10 +163,10 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (next_ >= end) return kNever;
   if (read_own_disk(end)) return outlook.now + kBetweenSlices;
   if (outlook.now < retry_at_) return retry_at_;
-  // A window that crosses a hole of unknown length is as long as all that has followed the checkpoint.
-  const bool is_unbounded = in_hole_ && own_hole_end(next_) == next_;
-  if (defers && (window_ > 2 * kFirstWindow || is_unbounded)) return outlook.now + kLeastPause;
-  const bool must_look = (is_unbounded && looked_at_ < computers_since_) ||
+  // A far replay is as long as all that has followed the checkpoint, and there may be a newer one.
+  is_far_ &= own_hole_end(next_) == next_;
+  if (defers && is_far_) return defer(outlook);
+  const bool must_look = (is_far_ && looked_at_ < computers_since_) ||
                          (is_out_of_patience(outlook) && looked_at_ < blocked_since_);
   wish_ = (replays_ >= kReplaysBetweenLooks && !defers) || must_look ? Fetch{} : Fetch{next_window(end)};
   return kNever;
@@ -175,8 +176,7 @@ inline void Rebuilder::start_at(Position checkpoint) {
   phase_ = checkpoint == 0 ? Phase::following : Phase::seeking;
   next_ = checkpoint;
   gathered_.clear();
-  in_hole_ = false;
-  window_ = kFirstWindow;
+  is_far_ = false;
   replays_ = 0;
   blocked_since_ = kNever;
   if (checkpoint != 0) {
@@ -231,8 +231,7 @@ inline bool Rebuilder::read_own_disk(Position end) {
     take(position, entry);
   }
   if (position == next_) return false;
-  window_ = kFirstWindow;
-  in_hole_ = false;
+  is_far_ = false;
   advance(position);
   return true;
 }
@@ -243,19 +242,22 @@ inline Position Rebuilder::own_hole_end(Position from) const {
   return closed.first == from ? std::max(closed.end, from) : from;
 }
 
-// No fetch can be called off, so each is short. But a hole between eras has millions of positions.
 inline Range Rebuilder::next_window(Position end) const {
   Position limit = own_hole_end(next_);
-  if (limit == next_) limit = in_hole_ ? end : next_ + std::min(window_, longest_window_);
+  if (limit == next_) limit = is_far_ ? end : next_ + kNearPositions;
   return {next_, std::min({limit, end, own_from(next_ + 1).first})};
+}
+
+inline StreamSet Rebuilder::streams() const {
+  StreamSet found;
+  for (const StreamId input : state_.inputs) found.add(input);
+  for (StreamId id = state_.first_stream; state_.has_stream(id); ++id) found.add(id);
+  return found;
 }
 
 inline void Rebuilder::on_fetched(Position position, const Entry& entry) {
   if (state_.is(vehicle::State::kReceipt, entry.stream)) on_receipt(position, Receipt::read(entry.bytes()));
-  if (!asked_ || !asked_->range) return;
-  unbroken_end_ += position == unbroken_end_ ? 1 : 0;
-  given_end_ = position + 1;
-  take(position, entry);
+  if (asked_ && asked_->range) take(position, entry);
 }
 
 inline bool Rebuilder::is_out_of_patience(const Outlook& outlook) const {
@@ -266,7 +268,7 @@ inline bool Rebuilder::is_out_of_patience(const Outlook& outlook) const {
          outlook.now >= std::max(blocked_since_, computers_since_) + least;
 }
 
-inline void Rebuilder::on_fetch_done(const Outlook& outlook) {
+inline void Rebuilder::on_fetch_done(const Outlook& outlook, Position unbroken_end) {
   const std::optional<Fetch> asked = std::exchange(asked_, std::nullopt);
   if (!asked) return;
   if (!asked->range) {
@@ -277,7 +279,7 @@ inline void Rebuilder::on_fetch_done(const Outlook& outlook) {
   }
   ++replays_;
   const Position end = asked->range->end;
-  Position sure_to = std::min(std::max(provisional_, unbroken_end_), end);
+  Position sure_to = std::clamp(unbroken_end, next_, end);
   if (sure_to == next_ && is_out_of_patience(outlook) && looked_at_ >= blocked_since_) {
     doubt_ = std::min(doubt_, sure_to);
     sure_to = end;
@@ -285,8 +287,7 @@ inline void Rebuilder::on_fetch_done(const Outlook& outlook) {
     blocked_since_ = std::min(blocked_since_, outlook.now);
     retry_at_ = outlook.now + std::exchange(pause_, std::min(2 * pause_, kLongestPause));
   }
-  if (sure_to != next_) in_hole_ = sure_to == end && given_end_ == next_ && own_hole_end(end - 1) != end;
-  if (sure_to != next_ && given_end_ == end) window_ = std::min(2 * window_, kLongestWindow);
+  is_far_ = (sure_to == end && own_hole_end(end - 1) != end) || gathered_.full_at() < sure_to;
   advance(sure_to);
 }
 

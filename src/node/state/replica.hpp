@@ -66,8 +66,10 @@ class Replica {
   [[nodiscard]] Rebuilder::Outlook outlook() const;
   [[nodiscard]] std::optional<Fetch> wish() const { return rebuilds_ ? rebuilder_.wish() : std::nullopt; }
   [[nodiscard]] bool may_rebuild() const { return !has_state_ && author_ == 0 && (holders_ & ~me_) == 0; }
-  // No fetch can be called off, so a long one of the program's would hold that up.
-  [[nodiscard]] bool reserves_fetch() const { return may_rebuild() && !rebuilder_.is_stuck(); }
+  // A long one of the program's would hold that up.
+  [[nodiscard]] bool reserves_fetch() const {
+    return may_rebuild() && !rebuilder_.is_stuck() && !rebuilder_.is_deferring();
+  }
 
   const vehicle::State& state_;
   Keeper keeper_;

@@ -34,16 +34,22 @@ class Replicas : public Interposer {
     for (Replica* replica : replicas_) replica->on_accept(position);
     settle();
   }
-  void on_fetched(Position position, const Entry& entry) override {
-    if (fetcher_ != nullptr) return fetcher_->rebuilder_.on_fetched(position, entry);
-    if (!is_own(entry.stream)) Interposer::on_fetched(position, entry);
-  }
+  void on_fetched(Position position, const Entry& entry) override;
   void on_provisional(Position from) override {
-    fetcher_ != nullptr ? fetcher_->rebuilder_.on_provisional(from) : Interposer::on_provisional(from);
+    if (fetcher_ == nullptr && program_) program_->provisional = from;
   }
   void on_fetch_done() override;
 
  private:
+  // The program's. A replay gives way to a replica, and later goes on from where it was.
+  struct ProgramFetch {
+    Fetch left;
+    std::optional<StreamSet> streams;
+    Position doubted = kNowhere;      // by the parts that have ended
+    Position provisional = kNowhere;  // the part under way
+    enum class Stage : std::uint8_t { put_off, under_way, called_off } stage = Stage::put_off;
+  };
+
   void before_start() override {
     streams_ = host().vehicle().streams;
     for (Replica* replica : replicas_) replica->start(host());
@@ -59,11 +65,19 @@ class Replicas : public Interposer {
     alarm_at_ = kNever;
     settle();
   }
-  bool replay(Range range) override { return fetch_for_program({range}); }
+  bool replay(Range range) override { return fetch_for_program({{range}, {}}); }
+  bool replay_streams(Range range, const StreamSet& streams) override {
+    return fetch_for_program({{range}, streams});
+  }
   bool fetch_latest() override { return fetch_for_program({}); }
 
-  bool fetch_for_program(Fetch fetch);
-  bool begin(Fetch fetch) { return fetch.range ? host().replay(*fetch.range) : host().fetch_latest(); }
+  bool fetch_for_program(const ProgramFetch& fetch);
+  bool begin(Fetch fetch, const std::optional<StreamSet>& streams) {
+    if (!fetch.range) return host().fetch_latest();
+    return streams ? host().replay_streams(*fetch.range, *streams) : host().replay(*fetch.range);
+  }
+  bool begin_for_program();
+  void end_program_fetch(Position provisional);
   [[nodiscard]] bool is_fetch_reserved() const {
     return !is_over_ && std::ranges::any_of(replicas_, &Replica::reserves_fetch);
   }
@@ -72,10 +86,9 @@ class Replicas : public Interposer {
   std::span<Replica* const> replicas_;
   std::span<const vehicle::Stream> streams_;
   Replica* fetcher_ = nullptr;
-  std::optional<Fetch> put_off_;  // the program's, while a replica needs the fetch
-  std::size_t turn_ = 0;          // among the replicas, to fetch
+  std::optional<ProgramFetch> program_;
+  std::size_t turn_ = 0;  // among the replicas, to fetch
   Nanos alarm_at_ = kNever;
-  bool program_fetches_ = false;
   bool is_over_ = false;
 };
 
@@ -108,36 +121,73 @@ inline void Replicas::on_entries(Position first, std::span<const Entry> entries)
   if (has_news) settle();
 }
 
-inline bool Replicas::fetch_for_program(Fetch fetch) {
-  if (program_fetches_ || put_off_) return false;
-  if (fetcher_ == nullptr && !is_fetch_reserved()) return program_fetches_ = begin(fetch);
-  put_off_ = fetch;
-  return true;
+inline bool Replicas::fetch_for_program(const ProgramFetch& fetch) {
+  if (program_) return false;
+  program_ = fetch;
+  if (fetcher_ != nullptr || is_fetch_reserved() || begin_for_program()) return true;
+  program_.reset();
+  return false;
+}
+
+inline bool Replicas::begin_for_program() {
+  program_->stage = ProgramFetch::Stage::under_way;
+  program_->provisional = kNowhere;
+  return begin(program_->left, program_->streams);
+}
+
+inline void Replicas::on_fetched(Position position, const Entry& entry) {
+  if (fetcher_ != nullptr) {
+    fetcher_->rebuilder_.on_fetched(position, entry);
+    if (fetcher_->rebuilder_.has_enough()) host().call_off_replay();
+    return;
+  }
+  if (program_ && program_->left.range) program_->left.range->first = position + 1;
+  if (!is_own(entry.stream)) Interposer::on_fetched(position, entry);
 }
 
 inline void Replicas::on_fetch_done() {
-  Replica* const replica = std::exchange(fetcher_, nullptr);
-  if (replica != nullptr) replica->rebuilder_.on_fetch_done(replica->outlook());
-  const bool was_programs = std::exchange(program_fetches_, false);
+  if (Replica* const replica = std::exchange(fetcher_, nullptr)) {
+    replica->rebuilder_.on_fetch_done(replica->outlook(), host().unbroken_end());
+    return settle();
+  }
+  if (!program_) return;
+  std::optional<Range>& left = program_->left.range;
+  const Position provisional = program_->provisional;
+  if (program_->stage != ProgramFetch::Stage::called_off || !left || provisional == kNowhere)
+    return end_program_fetch(provisional);
+  // What is in doubt past its last entry is asked for again.
+  if (provisional < left->first) program_->doubted = std::min(program_->doubted, provisional);
+  left->first = std::max(left->first, provisional);
+  program_->stage = ProgramFetch::Stage::put_off;
   settle();
-  if (was_programs) Interposer::on_fetch_done();
+}
+
+inline void Replicas::end_program_fetch(Position provisional) {
+  provisional = std::min(provisional, program_->doubted);
+  if (provisional != kNowhere) Interposer::on_provisional(provisional);
+  program_.reset();
+  settle();
+  Interposer::on_fetch_done();
 }
 
 inline void Replicas::settle() {
   Nanos next = kNever;
   for (Replica* replica : replicas_) next = std::min(next, is_over_ ? kNever : replica->work());
   if (std::exchange(alarm_at_, next) != next) set_alarm(next);
+  if (fetcher_ != nullptr && fetcher_->rebuilder_.has_enough()) host().call_off_replay();
   for (std::size_t tried = 0; !is_over_ && fetcher_ == nullptr && tried < replicas_.size(); ++tried) {
     Replica* const replica = replicas_[++turn_ % replicas_.size()];
-    if (const std::optional<Fetch> wish = replica->wish(); wish && begin(*wish))
-      (fetcher_ = replica)->rebuilder_.on_asked();
+    const std::optional<Fetch> wish = replica->wish();
+    if (wish && begin(*wish, replica->rebuilder_.streams())) (fetcher_ = replica)->rebuilder_.on_asked();
   }
-  if (!put_off_ || fetcher_ != nullptr || is_fetch_reserved()) return;
-  const Fetch fetch = *std::exchange(put_off_, std::nullopt);
-  program_fetches_ = begin(fetch);
-  if (program_fetches_) return;
-  Interposer::on_provisional(fetch.range.value_or(Range{}).first);  // the node has left
-  Interposer::on_fetch_done();
+  if (!program_ || fetcher_ != nullptr) return;
+  using Stage = ProgramFetch::Stage;
+  if (program_->stage == Stage::under_way && is_fetch_reserved()) {
+    program_->stage = Stage::called_off;
+    host().call_off_replay();
+  } else if (program_->stage == Stage::put_off && !is_fetch_reserved() && !begin_for_program()) {
+    end_program_fetch(program_->left.range.value_or(Range{}).first);  // the node has left
+  }
 }
 
 }  // namespace kestrel::node

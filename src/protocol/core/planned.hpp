@@ -26,6 +26,7 @@ struct PlanAndTiming {
   }
   static constexpr const Plan& plan = plan::kPlan;
   static constexpr const Timing& timing = plan.timing;
+  static constexpr const Policy& policy = timing.policy;
 };
 #else
 struct Planned {
@@ -35,9 +36,10 @@ struct Planned {
   const Plan& plan_;
 };
 struct PlanAndTiming {
-  explicit PlanAndTiming(const Plan& given) : plan(given), timing(given.timing) {}
+  explicit PlanAndTiming(const Plan& given) : plan(given), timing(given.timing), policy(timing.policy) {}
   const Plan& plan;
   const Timing& timing;
+  const Policy& policy;
 };
 #endif
 

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from pair import ONCE, PAIR, SPEED, TORQUE, delivered, fates, fault, frames, scenario
+from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, delivered, fates, fault, frames, scenario
 
 KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
 
@@ -275,6 +275,38 @@ def test_the_checker_catches_a_command_that_waits_on_an_idle_segment(fly, checks
     for line in history:
         line["t"] += 5000 if line.get("stream", "").startswith("wheels.report") else 0
     assert checks_failed_by(history) == {"command-lost"}
+
+
+def test_the_checker_counts_no_write_for_an_equal_command_that_a_takeover_left_out(fly, checks_failed_by):
+    pause = 'kind = "pause", node = "gw-a", at_ms = 100, for_ms = 26'
+    history = fly(STEPS + "period_ms = 20, offset_ms = 1, burst = 3, repeat = true", pause, duration_s=0.6)
+    written = frames(history, "201")
+    assert len(written) < len(delivered(history, "torque"))
+    assert checks_failed_by(history, status=0) == set()
+    history.remove(next(line for line in history if line["ev"] == "frame" and line["t"] > 450_000))
+    assert checks_failed_by(history) == {"command-lost"}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        ['kind = "split", bus = "both", side = ["fc-c"], at_ms = 59.738'],
+        [
+            'kind = "babble", node = "gw-a", at_ms = 16',
+            'kind = "crash", node = "gw-b", at_ms = 150, restart_after_ms = 193',
+        ],
+    ],
+)
+def test_the_checker_asks_no_gap_of_a_gateway_that_never_learns_of_its_removal(simulate, tmp_path, faults):
+    summary = simulate(PAIR, scenario(tmp_path, *faults, duration_s=0.4))
+    assert any(one["crossed"] + one["in_gaps"] < one["offered"] for one in summary["crossings"])
+
+
+def test_readings_that_are_refused_are_not_called_silent_losses(fly, checks_failed_by):
+    faults = [f'kind = "sync_fail", node = "{node}", at_ms = 100, for_ms = 3500' for node in ("fc-a", "fc-b")]
+    history = fly(SPEED + "period_ms = 5", *faults, duration_s=5, judged=False)
+    assert len(delivered(history, "speed")) < len(frames(history, "181"))
+    assert checks_failed_by(history) - {"gap-not-due"} == {"refused"}
 
 
 def test_the_checker_catches_a_drop_though_the_standby_could_write(fly, checks_failed_by):

@@ -58,6 +58,14 @@ def positions_below(kestrel, run, end):
     return [line["pos"] for line in lines if line["pos"] < end]
 
 
+# A disk that is known to fail is not refilled, so its computer must ask the others.
+LACKS_ALL = [
+    crash("fc-c", 700, restart_after_ms=10, disk="empty"),
+    fault("sync_fail", 700, node="fc-c"),
+    fault("bus_down", 700, bus="link", for_ms=50),
+]
+
+
 @pytest.mark.parametrize(
     "node, faults, least_ms, most_ms",
     [
@@ -67,9 +75,16 @@ def positions_below(kestrel, run, end):
         ("fc-c", [crash("fc-a", 1002)], 2, 300),
         ("fc-c", [fault("power_cycle", 300, for_ms=5)], 2, 100),
         ("fc-c", [crash("fc-a", 980, restart_after_ms=19, disk="empty")], 2, 300),
-        ("fc-c", [fault("bus_down", 1003, bus="link")], 500, 3000),
+        ("fc-c", LACKS_ALL, 2, 20),
+        ("fc-c", [*LACKS_ALL, fault("noise", 0, bus="link", frame_error_rate=0.1)], 2, 300),
+        ("fc-c", [*LACKS_ALL, crash("fc-a", 1002, restart_after_ms=10)], 2, 300),
+        ("fc-c", [*LACKS_ALL, fault("power_cycle", 300, for_ms=5)], 2, 100),
+        ("fc-c", [*LACKS_ALL, fault("bus_down", 1003, bus="link")], 500, 3000),
     ],
-    ids=["own disk", "another's", "losses", "its server dies", "two eras", "beside a refill", "cut halfway"],
+    ids=[
+        *("own disk", "another's", "losses", "its server dies", "two eras", "beside a refill"),
+        *("linked", "linked with losses", "its linked server dies", "two eras linked", "cut halfway"),
+    ],
 )
 def test_a_replay_of_a_second_of_log(fetch, kestrel, tmp_path, node, faults, least_ms, most_ms):
     took_ms, end, got = fetch(node, "replay(0, self.asked_end)", *faults, seconds=1 + most_ms / 1000)

@@ -150,12 +150,11 @@ def test_a_fetch_does_not_wait_for_the_end_of_a_refill(fetch):
     assert answer["entries"] == before(log, answer["end"])[-4:]
 
 
-@pytest.mark.parametrize("call", ["fetch_latest()", "replay(0, end)"])
-def test_an_answer_is_provisional_where_retention_has_dropped_a_part(fetch, call):
+def test_a_replay_is_provisional_where_retention_has_dropped_a_part(fetch):
     """The disks keep the last 5.7 s, which filled 58% of the channel. The other 42% replay that in 8 s."""
-    answer, log = fetch(call, 40, crash("panel", 32_000, 10), hardware="disk_retention_s = 0.1")
+    answer, log = fetch("replay(0, end)", 40, crash("panel", 32_000, 10), hardware="disk_retention_s = 0.1")
     assert answer["provisional"] == 0 and b"2".hex() not in [data for _, data in answer["entries"]]
-    assert call == "fetch_latest()" or answer["entries"] == before(log, answer["end"])
+    assert log[0][1] == b"2".hex() and answer["entries"] == before(log[1:], answer["end"])
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

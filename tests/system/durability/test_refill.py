@@ -267,7 +267,7 @@ def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(k
     vehicle = kestrel("generate", "--shape", "small-frames", "--load", 0.95).stdout
     computers = [node["name"] for node in tomllib.loads(vehicle)["node"] if node.get("role") == "computer"]
     scenario = "duration_s = 2.3\n"
-    for at_ms, nodes in ((500, computers[:2]), (1000, computers[2:4]), (1200, computers[4:])):
+    for at_ms, nodes in ((500, computers[:2]), (1000, computers[2:4]), (1100, computers[4:])):
         scenario += f'[[fault]]\nkind = "power_cycle"\nat_ms = {at_ms}\nfor_ms = 10\n'
         scenario += f'nodes = {json.dumps(nodes)}\ndisk = "empty"\n'
     files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"

@@ -216,16 +216,13 @@ def parts_of(kestrel, tmp_path, *arguments):
     return [(float(line[0]) / 1000, line[5]) for line in lines if line[2:5:2] == ["a", "refill"]]
 
 
-@pytest.mark.known_failure("the group first loses its log, and then takes a census of five disks: 16.4 ms")
 def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, tmp_path):
     """The sender c2 dies at 429 ms. Its disk comes back empty, which makes those entries scarce."""
     parts = parts_of(kestrel, tmp_path, *files_of("swaps-paused-holder"), "--seed", 2)
     assert [sender for at, sender in parts if at < 429][-1] == "c2"
     assert losses(summary_of(tmp_path / "run")) == []
     resumed_ms = min(at for at, sender in parts if at > 429 and sender != "c2")
-    assert resumed_ms < 447
-    with known_breach():
-        assert resumed_ms < 445
+    assert resumed_ms < 445
 
 
 def test_a_sender_that_dies_in_mid_page_is_replaced_within_16_ms(kestrel, tmp_path):
@@ -424,14 +421,27 @@ def test_one_full_disk_costs_no_deadline(simulate, root, tmp_path, name, sync_ms
     assert summary["load_by_purpose"]["a"]["disk"] < 0.04
 
 
+def losing_inside_the_limits(simulate, name, seeds):
+    summaries = {seed: simulate(*files_of(name), "--seed", seed, judged=False) for seed in seeds}
+    return [
+        seed
+        for seed, summary in summaries.items()
+        if summary["passed_limit"] is None and summary["promises"]["durability"]["verdict"] == "broken"
+    ]
+
+
 @pytest.mark.known_failure("a short refill starts later than the ideal one", "durability/lost")
 def test_a_short_refill_loses_nothing_inside_the_limits(simulate):
     """The seed draws the old disk's age, and so decides whether the second swap is past the limit."""
-    files, losing = files_of("slow-start-of-a-short-refill"), []
-    for seed in range(1, 121):
-        summary = simulate(*files, "--seed", seed, judged=False)
-        if summary["passed_limit"] is None and summary["promises"]["durability"]["verdict"] == "broken":
-            losing.append(seed)
+    losing = losing_inside_the_limits(simulate, "slow-start-of-a-short-refill", range(1, 121))
     assert len(losing) <= 7
+    with known_breach():
+        assert not losing
+
+
+@pytest.mark.known_failure("the holder counts on copies that a disk missed in a split", "durability/lost")
+def test_swaps_lose_nothing_while_splits_keep_cutting_off_the_first_new_disk(simulate):
+    losing = losing_inside_the_limits(simulate, "cuts-starve-the-refill-on-can-fd", range(401, 521))
+    assert len(losing) <= 10
     with known_breach():
         assert not losing

@@ -14,6 +14,7 @@ from cases import to_toml
 from inputs import CORPUS, TESTS, files_of
 from judge import broken_by_summary, describe, judge_folder
 from known import known_breach
+from known_failures import differences
 from runs import json_lines
 
 
@@ -97,7 +98,22 @@ def marks_of(entry):
     return [KNOWN_LOSS] if "known_loss" in entry else over
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=marks_of(CORPUS[name])) for name in CORPUS])
+PAST_ITS_MARK = "swaps-new-disk-keeps-losing-its-links"
+
+
+@pytest.mark.known_failure("a burst begins the wait for an objection again")
+@pytest.mark.parametrize("name", [PAST_ITS_MARK])
+def test_a_new_disk_that_keeps_losing_its_links_stays_under_its_mark(name, result):
+    found, mark = {name: result["checks"]}, CORPUS[name]["over_ceiling"]
+    assert result["durability"] != "not judged"
+    assert differences("case", found, mark | {"attitude": 3001}) == ""
+    with known_breach():
+        assert differences("case", found, mark) == ""
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=marks_of(CORPUS[name])) for name in CORPUS if name != PAST_ITS_MARK]
+)
 def test_it_comes_out_as_expected(name, result, expect_known):
     failed = result["checks"]
     pinned = {check: failed[check] for check in failed.keys() - LOST}

@@ -17,12 +17,15 @@ LATE = *HELD_UP, "recovery/deadline", "recovery/flagged-late", "recovery/refused
 PUT_OUT = "membership/correct-excluded", "membership/correct-removed"
 RESTART = "order/needless-restart", "no_silent_failure/needless-unknown"
 REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "timeliness/accept-time"
+WRONG = "agreement/not-submitted"
 # The checks that show each bug, and those that may fail beside them.
 BUGS = {
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
     "faults-on-a-nearly-full-bus": (LATE, []),
     "fd-plan-does-not-fit": (LATE, []),
     "lost-entry-stops-accepts": ([ACCEPT, "recovery/accept-time"], [*LATE, *PUT_OUT, *RESTART, REJOIN]),
+    "misread-as-a-computers-own": ([WRONG], PUT_OUT),
+    "misreading-carried-after-an-outage": ([WRONG], []),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
@@ -30,6 +33,7 @@ BUGS = {
     "removal-behind-a-carry": ([REMOVAL], []),
     "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
+    "sender-gives-up-after-an-outage": ([WRONG], []),
     "spares-stand-after-a-short-outage": (PUT_OUT, []),
     "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
@@ -40,6 +44,7 @@ BUGS = {
     "stock-refill-is-late": (["recovery/refill-time"], []),
     "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
+    "veto-missed-after-a-split": ([WRONG], HELD_UP),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }

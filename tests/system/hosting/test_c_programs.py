@@ -123,6 +123,11 @@ def test_it_sends_fetches_and_leaves(build, said):
         EXPECT(await(KESTREL_EVENT_FETCHED_MESSAGE) && event.position == 1 && event.data[0] == 'b');
         EXPECT(await(KESTREL_EVENT_FETCH_DONE) && kestrel_fetch_latest() == KESTREL_OK);
         EXPECT(await(KESTREL_EVENT_FETCHED_MESSAGE) && await(KESTREL_EVENT_FETCH_DONE));
+        const int chosen[] = {STATE, -1};
+        EXPECT(kestrel_replay_streams(0, 2, chosen, 2) == KESTREL_INVALID);
+        EXPECT(kestrel_replay_streams(0, 2, chosen, 1) == KESTREL_OK);
+        EXPECT(await(KESTREL_EVENT_FETCHED_MESSAGE) && event.position == 1);
+        EXPECT(await(KESTREL_EVENT_FETCH_DONE));
         uint64_t short_of_copies = 1, to_refill = 1;
         EXPECT(kestrel_shortfall(&short_of_copies, &to_refill) == KESTREL_OK);
         EXPECT(short_of_copies + to_refill == 0);

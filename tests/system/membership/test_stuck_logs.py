@@ -61,15 +61,9 @@ def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_ou
     assert play(name)["promises"]["membership"]["verdict"] == "held"
 
 
-@pytest.mark.known_failure(
-    "this is one of the seeds that restart the group",
-    "order/needless-restart",
-    "no_silent_failure/needless-unknown",
-)
 def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(simulate):
     summary = simulate(*files_of("flickering-buses"), judged=False)
-    with known_breach():
-        assert summary["group_restarts"] == 0
+    assert summary["group_restarts"] == 0
 
 
 @pytest.mark.known_failure(

@@ -1,5 +1,6 @@
 """Awkward programs give one machine's result on a pool, or are refused if their inputs differ there."""
 
+import os
 import signal
 
 import pytest
@@ -155,6 +156,27 @@ def test_a_clock_that_ticks_between_the_rehearsal_and_the_workers_is_no_other_in
     pool.add_machine().start()
     for command in commands:
         command.wait(0)
+
+
+def test_a_file_that_is_sent_keeps_its_age(pool):
+    desk = Desk(pool, "assert os.path.getmtime('near.ini') == 1e8")
+    os.utime(desk.folder / "near.ini", (1e8, 1e8))
+    desk.run_both("pooled", 0, "--send", "near.ini")
+
+
+@pytest.mark.parametrize("name", [b"caf\xe9.ini", b".git/HEAD"], ids=["latin-1", "repository"])
+def test_a_file_that_send_leaves_out_has_a_decoy(pool, name):
+    desk = Desk(pool, f"os.path.exists({name}) and open({name}).read()")
+    file = desk.folder / os.fsdecode(name)
+    file.parent.mkdir(exist_ok=True)
+    file.write_text("1")
+    assert all("which has not travelled" in output for output in desk.run_both("pooled", 2, "--send", "."))
+
+
+def test_a_name_that_cannot_travel_is_refused(pool):
+    desk, name = Desk(pool), os.fsdecode(b"caf\xe9.ini")
+    (desk.folder / name).write_text("1")
+    assert all("its name is not UTF-8" in output for output in desk.run_both("pooled", 2, "--send", name))
 
 
 def test_a_distant_file_counts_once_it_is_sent(pool):

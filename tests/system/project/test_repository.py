@@ -61,3 +61,32 @@ def test_the_index_of_bugs_keeps_up_with_them(root):
 
 def test_each_bug_is_filed_under_a_subject(root):
     assert [page.name for page in root.glob("journal/bugs/*.md")] == ["README.md"]
+
+
+def code_of_the_core(root):
+    for file in sorted((root / "src/protocol/core").rglob("*.[ch]pp")):
+        yield str(file.relative_to(root / "src/protocol/core")), re.sub(r"//.*", "", file.read_text())
+
+
+# A time in seconds or their fractions, a question about the hardware, or a comparison with a bit's length.
+PLANNERS_BUSINESS = (
+    r"chrono_literals|\b[\d']+(ms|us|s|min)\b|seconds[({]\d|Nanos(\s+\w+)?\s*[({=]\s*\d[\d']{3}"
+    r"|\bis_(stock|slow|nearly_full)\b|kWithStockAdapters|adapters\.missing"
+    r"|\.(bit|spare_permille) [<>]=? (\d|Nanos)"
+)
+
+
+def test_the_cores_parts_leave_times_and_hardware_to_the_planner(root):
+    found = {name for name, code in code_of_the_core(root) if re.search(PLANNERS_BUSINESS, code)}
+    # These define the plan, and the unit of time in a frame.
+    assert found == {"plan.hpp", "policy.hpp", "codec/control.hpp"}
+
+
+def test_the_cores_layers_stay_short_and_call_none_above_them(root):
+    layers = "follower", "member", "computer", "node"
+    code = dict(code_of_the_core(root))
+    for layer in layers:
+        assert code[f"{layer}.cpp"].count("\n") <= 450, layer
+    for name in "follower.hpp", "follower.cpp", "member.hpp", "member.cpp":
+        above = "Duties|Computer\\b|NodeWith|virtual" + r"|\bMember\b" * name.startswith("follower")
+        assert not re.search(above, code[name]), name

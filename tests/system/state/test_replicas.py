@@ -9,7 +9,7 @@ from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 COMPUTERS = ["c0", "c1", "c2"]
 STATE = {"name": "obc", "replicas": COMPUTERS, "bytes": 200, "inputs": ["command"], "class": "slow"}
 PAIR_STATE = {"replicas": ["fc-c", "gw-a"], "inputs": ["wheel.speed", "battery.charge"], "class": "telemetry"}
-# After the power cycle only c1 has the last seconds, and it goes before they are copied.
+# After the power cycle only c1 has the last seconds. It goes after the restart, before they are copied.
 HOLDER_AWAY = [crash("c2", 300), fault("power_cycle", 4000, for_ms=50, disk="empty", nodes=["c0"])]
 
 
@@ -54,17 +54,17 @@ def test_no_replica_is_in_step_while_the_only_holder_of_an_input_is_away(
     simulate, vehicle, tmp_path, replicas
 ):
     path = vehicle(replicas=replicas)
-    away = simulate(path, write_scenario(tmp_path, 9, *HOLDER_AWAY, crash("c1", 4130)))
+    away = simulate(path, write_scenario(tmp_path, 9, *HOLDER_AWAY, crash("c1", 4260)))
     assert state_of(away)["in_step"] == []
     back = simulate(
-        path, write_scenario(tmp_path, 14, *HOLDER_AWAY, crash("c1", 4130, restart_after_ms=5000))
+        path, write_scenario(tmp_path, 14, *HOLDER_AWAY, crash("c1", 4260, restart_after_ms=5000))
     )
     assert (state_of(back)["in_step"], state_of(back)["doubts"]) == (replicas, 0)
     assert state_of(back)["slowest_rebuild_us"] > 5e6
 
 
 def test_patience_lets_them_go_on_and_each_is_told_even_later(simulate, vehicle, tmp_path):
-    faults = *HOLDER_AWAY, crash("c1", 4130, restart_after_ms=5000)
+    faults = *HOLDER_AWAY, crash("c1", 4260, restart_after_ms=5000)
     state = state_of(simulate(vehicle(patience_ms=500), write_scenario(tmp_path, 11, *faults)))
     assert (state["in_step"], state["doubts"]) == (COMPUTERS, 3)
     assert 500e3 < state["slowest_rebuild_us"] < 4e6
@@ -110,6 +110,27 @@ def test_a_rebuild_takes_no_longer_on_a_long_log(simulate, vehicle, tmp_path):
         ]
 
     assert 0 < rebuild_us(40_500) < 2 * rebuild_us(4_500)
+
+
+def test_a_replica_without_a_disk_catches_up_on_a_bus_with_less_spare_time_than_load(
+    simulate, vehicle, tmp_path
+):
+    path = vehicle(replicas=["unit"], streams=[stream("heavy", "radio", 2.6, "slow", bytes=100)])
+    summary = simulate(path, write_scenario(tmp_path, 8, crash("unit", 1500, restart_after_ms=5000)))
+    assert summary["bus_load"]["a"] > 0.7
+    assert state_of(summary)["in_step"] == ["unit"] and state_of(summary)["slowest_rebuild_us"] < 1e6
+
+
+def test_replicas_share_their_surveys_while_a_refill_leaves_them_little_time(simulate, root, tmp_path):
+    """Each replica's disk ends at another position. Three surveys apiece took 2.7 s."""
+    keys = {"replicas": ["fc-a", "fc-b", "fc-c"], "bytes": 1024, "class": "bulk"}
+    state = STATE | keys | {"inputs": ["imu-a.accel", "wheel-1.speed", "fc-a.state"]}
+    (tmp_path / "v.toml").write_text(
+        (root / "vehicles/kestrel-9.toml").read_text() + tables("state", [state])
+    )
+    cycle = fault("power_cycle", 3550, for_ms=234, disk="empty", nodes=["fc-b"])
+    summary = simulate(tmp_path / "v.toml", write_scenario(tmp_path, 6, cycle), "--seed", 1005)
+    assert state_of(summary)["in_step"] == keys["replicas"] and state_of(summary)["slowest_rebuild_us"] < 2e6
 
 
 def test_two_states_share_a_node_and_its_fetch(simulate, vehicle, tmp_path):

@@ -131,6 +131,66 @@ def test_a_programs_long_replay_does_not_hold_up_the_rebuild(example, fly):
     assert "life 2 out: fetched" in (example / "run/logs/fc-a.log").read_text()
 
 
+def test_a_replay_that_is_under_way_gives_way_to_a_rebuild_and_then_goes_on(kestrel, example, fly):
+    """The one replica has no disk. It is cut off during its replay, and must rebuild when it is back."""
+    edit(example / "vehicle.toml", "period_ms = 20", "period_ms = 0.5")
+    edit(
+        example / "vehicle.toml",
+        'replicas = ["fc-a", "fc-b", "fc-c"]',
+        'replicas = ["panel"]\nevery_ms = 100',
+    )
+    edit(example / "vehicle.toml", 'program = ["./totals.py"]', "")
+    with (example / "vehicle.toml").open("a") as file:
+        file.write('\n[[node]]\nname = "panel"\nprogram = ["./totals.py"]\n')
+    (example / "faults.toml").write_text(
+        'duration_s = 4\nfault = [{kind = "link_down", node = "panel", at_ms = 2100, for_ms = 40}]'
+    )
+    edit(
+        example / "totals.py",
+        "    def on_in_step",
+        """    positions = []
+
+    def on_deliver(self, message):
+        if message.position == 4000:
+            self.node.replay(0, 4000)
+
+    def on_fetched(self, entry):
+        self.positions.append(entry.position)
+
+    def on_provisional(self, position):
+        self.node.check(False, "it is provisional")
+
+    def on_fetch_done(self):
+        print("fetched", self.positions)
+
+    def on_in_step""",
+    )
+    assert fly()["states"][0]["rebuilds"] == 1
+    *in_step, fetched = (example / "run/logs/panel.log").read_text().splitlines()
+    log = json_lines(kestrel("log", example / "run", "--to-pos", 3999).stdout)
+    assert len(in_step) == 2 and fetched.endswith(
+        f"fetched {[line['pos'] for line in log if not line.get('stream', '').startswith('obc.')]}"
+    )
+
+
+def test_a_program_can_fetch_while_its_replica_leaves_the_rebuild_to_another(example, fly):
+    """That one waits for a computer that is gone."""
+    edit(example / "vehicle.toml", '"fc-c"]', '"fc-c", "panel"]')
+    with (example / "vehicle.toml").open("a") as file:
+        file.write('\n[[node]]\nname = "panel"\nprogram = ["./totals.py"]\n')
+    edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
+    with (example / "faults.toml").open("a") as file:
+        file.write('\n[[fault]]\nkind = "crash"\nnode = "fc-b"\nat_ms = 2800.5\n')
+    edit(
+        example / "totals.py",
+        "    def on_in_step",
+        "    def on_view(self, view):\n        self.node.fetch_latest()\n\n"
+        "    def on_fetch_done(self):\n        print('fetched')\n\n    def on_in_step",
+    )
+    assert fly()["states"][0]["in_step"] == []
+    assert "life 2 out: fetched" in (example / "run/logs/panel.log").read_text()
+
+
 def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root, example, monkeypatch):
     monkeypatch.syspath_prepend(root / "port")
     from measure import COMPILE, HEAP_OR_EXCEPTIONS

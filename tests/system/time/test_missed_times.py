@@ -117,10 +117,11 @@ def test_brief_cuts_of_one_computer_cost_no_deadline_with_slow_software(simulate
     six = (root / "vehicles/six-nodes.toml").read_text()
     vehicle.write_text(six.replace("[classes]", "[hardware]\nreaction_us = 50\n[classes]"))
     cuts = fault("link_down", 50, node="fc-b", every_ms=61.137, for_ms=0.15)
-    summary = simulate(vehicle, write_scenario(tmp_path, 20, cuts), judged=False)
-    assert summary["exclusions"] > 10
-    with known_breach():
-        assert summary["violations"] == 0
+    for seed in (1, 2, 3):
+        summary = simulate(vehicle, write_scenario(tmp_path, 20, cuts, seed=seed), judged=False)
+        assert summary["exclusions"] > 10
+        with known_breach():
+            assert summary["violations"] == 0
 
 
 @pytest.mark.known_failure(

@@ -21,6 +21,7 @@ class BitWriter {
     }
   }
   [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
+  [[nodiscard]] std::size_t bits() const { return at_; }
   [[nodiscard]] std::size_t bits_left() const { return 8 * bytes_.size() - at_; }
 
  private:
@@ -42,9 +43,7 @@ class BitReader {
     }
     return value;
   }
-  // The bytes that it has begun.
-  [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
-  void skip_to(std::size_t byte) { at_ = 8 * byte; }
+  [[nodiscard]] std::size_t bits_left() const { return 8 * bytes_.size() - std::min(at_, 8 * bytes_.size()); }
   [[nodiscard]] bool overran() const { return overran_; }
 
  private:

@@ -4,14 +4,7 @@ namespace kestrel::protocol::core {
 
 std::size_t write_map(const Plan& plan, Store& store, const Lister& keeper, Position from,
                       std::span<std::uint8_t> room) {
-  return write_page(plan, store, keeper, 0, {.query = Query::holdings, .from = from}, room).size;
-}
-
-std::size_t write_chunk(const Plan& plan, Store& store, Range& range, std::span<std::uint8_t> room) {
-  const Ask ask{.query = Query::refill, .from = range.first, .end = range.end};
-  const Written page = write_page(plan, store, {}, 0, ask, room, room.size());
-  range.first = page.rest ? page.next : range.end;
-  return page.size;
+  return write_page(plan, store, keeper, 0, {.query = Query::holdings, .from = from}, room);
 }
 
 void Atlas::on_map(Seat seat, Page map) {

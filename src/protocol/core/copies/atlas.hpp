@@ -10,10 +10,9 @@
 
 namespace kestrel::protocol::core {
 
-// Each returns how many bytes it has written. `range` is left with what the chunk has no room for.
+// Returns how many bytes it has written.
 std::size_t write_map(const Plan& plan, Store& store, const Lister& keeper, Position from,
                       std::span<std::uint8_t> room);
-std::size_t write_chunk(const Plan& plan, Store& store, Range& range, std::span<std::uint8_t> room);
 
 class Atlas : Planned {
  public:

@@ -2,77 +2,91 @@
 
 namespace kestrel::protocol::core {
 
-constexpr Tag kFetchTag{Kind::ask, static_cast<int>(Errand::replay)};
 constexpr int kTriesOnTheLink = 4;
 
-can::Frame Courier::frame() const {
-  return ask_.frame(context_.plan, context_.plan.id(Kind::ask, context_.self));
+can::Frame Courier::frame_of(const Ask& ask) const {
+  return ask.frame(context_.plan, context_.plan.id(Kind::ask, context_.self));
 }
 
 void Courier::deliver() {
-  if (!has_news()) return;
-  if (std::exchange(stage_, Stage::idle) == Stage::answered)
-    return fetcher_.on_page(ask_.server, {context_.plan, room_.first(size_)});
+  for (Trip& trip : trips_) {
+    if (trip.has_news()) deliver(trip);
+  }
+}
+
+void Courier::deliver(Trip& trip) {
+  if (std::exchange(trip.stage, Stage::idle) == Stage::answered) {
+    const Page page(context_.plan, trip.room.first(trip.size));
+    return trip.errand == Errand::replay ? fetcher_.on_page(trip.ask.server, page)
+                                         : heir_.on_page(trip.ask.server, page);
+  }
   rests_until_ = context_.now + timing_.idle_gap;
-  if (fetcher_.replay_walk().open_ask() == ask_) transmitter_.want(kFetchTag, frame());
+  if (open_ask(trip) == trip.ask) transmitter_.want(trip.tag(), frame_of(trip.ask));
 }
 
 bool Courier::divert(SeatSet heard) {
-  if (!transmitter_.has_yet_to_load(kFetchTag)) return false;
-  const std::optional<Ask> ask = fetcher_.replay_walk().open_ask();
+  bool has_asked = false;
+  for (Trip& trip : trips_) has_asked |= divert(trip, heard);
+  return has_asked;
+}
+
+bool Courier::divert(Trip& trip, SeatSet heard) {
+  if (!transmitter_.has_yet_to_load(trip.tag())) return false;
+  const std::optional<Ask> ask = open_ask(trip);
   if (!ask || (heard & seat_bit(ask->server)) == 0 || context_.now < rests_until_) return false;
-  transmitter_.cancel(kFetchTag);
-  // On a slow link the Replayer may lose patience first.
-  if (stage_ == Stage::asking && ask_.query == ask->query && ask_.from == ask->from &&
-      ask->query != Query::latest)
+  transmitter_.cancel(trip.tag());
+  // On a slow link the Replayer may lose patience first. Any disk's entries will do.
+  if (trip.stage == Stage::asking && trip.ask.query == ask->query && trip.ask.from == ask->from &&
+      (ask->query == Query::entries || ask->query == Query::chosen))
     return false;
-  ask_ = *ask;
-  serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);
-  stage_ = Stage::asking;
-  tries_ = 0;
-  // Its own disk is read no faster than another's, which leaves the processor time for the rest.
-  asks_at_ = context_.now + (ask_.server == context_.seat ? timing_.chunk : Nanos{0});
+  trip.ask = *ask;
+  trip.serial = serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);
+  trip.stage = Stage::asking;
+  trip.tries = 0;
+  trip.asks_at = context_.now;
   return true;
 }
 
-std::size_t Courier::write_answer(Seat asker, const Ask& ask, std::span<std::uint8_t> room) const {
-  const Plan& plan = context_.plan;
-  return write_page(plan, *context_.ports.store, {}, plan.computers[asker], ask, room, room.size()).size;
-}
-
+// The body is an ask's frame without its code. So `chosen` reads as `entries`, and `last` as `own`, which
+// never goes over the link.
 void Courier::on_ask(const DatagramHead& head, ByteSpan body) {
-  const Ask ask = Ask::read({.dlc = 8, .data = can::first_eight(body)});
-  if (head.server != context_.seat || (ask.query != Query::entries && ask.query != Query::latest)) return;
+  Ask ask = Ask::read({.dlc = 8, .data = can::first_eight(body)});
+  if (ask.query == Query::own) ask.query = Query::last;
+  if (head.server != context_.seat ||
+      (ask.query != Query::entries && ask.query != Query::latest && ask.query != Query::last))
+    return;
+  const Plan& plan = context_.plan;
+  const Lister keeper{{.heritage = heir_.heritage(kAllSeats)}};
   port_.send({.body = DatagramHead::Body::page, .sender = context_.seat, .wanted = head.wanted},
-             write_answer(head.sender, ask, port_.room()));
+             write_page(plan, *context_.ports.store, keeper, plan.computers[head.sender], ask, port_.room()));
 }
 
 void Courier::on_page(const DatagramHead& head, ByteSpan body) {
-  if (stage_ != Stage::asking || head.sender != ask_.server || head.wanted.first != serial_) return;
-  size_ = body.size();
-  std::ranges::copy(body, room_.begin());
-  stage_ = Stage::answered;
+  for (Trip& trip : trips_) {
+    if (trip.stage != Stage::asking || head.sender != trip.ask.server || head.wanted.first != trip.serial)
+      continue;
+    trip.size = body.size();
+    std::ranges::copy(body, trip.room.begin());
+    trip.stage = Stage::answered;
+  }
 }
 
-Nanos Courier::poll() {
-  if (stage_ != Stage::asking) return kNever;
-  if (context_.now < asks_at_) return asks_at_;
-  if (ask_.server == context_.seat) {
-    size_ = write_answer(context_.seat, ask_, room_);
-    stage_ = Stage::answered;
+Nanos Courier::poll(Trip& trip) {
+  if (trip.stage != Stage::asking) return kNever;
+  if (context_.now < trip.asks_at) return trip.asks_at;
+  if (trip.tries++ == kTriesOnTheLink) {
+    trip.stage = Stage::failed;
     return kNever;
   }
-  if (tries_++ == kTriesOnTheLink) {
-    stage_ = Stage::failed;
-    return kNever;
-  }
-  const can::Bytes body = frame().data;
+  const can::Bytes body = frame_of(trip.ask).data;
   std::ranges::copy(body, port_.room().begin());
-  port_.send(
-      {.body = DatagramHead::Body::ask, .sender = context_.seat, .server = ask_.server, .wanted = {serial_}},
-      body.size());
+  port_.send({.body = DatagramHead::Body::ask,
+              .sender = context_.seat,
+              .server = trip.ask.server,
+              .wanted = {trip.serial}},
+             body.size());
   // A refill's chunks may be ahead of its page.
-  return asks_at_ = context_.now + timing_.answer + tries_ * context_.plan.seats() * timing_.chunk;
+  return trip.asks_at = context_.now + timing_.answer + trip.tries * context_.plan.seats() * timing_.chunk;
 }
 
 }  // namespace kestrel::protocol::core

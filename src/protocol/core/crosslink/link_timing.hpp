@@ -10,14 +10,13 @@ namespace kestrel::protocol::core {
 struct LinkTiming {
   LinkTiming() = default;
   LinkTiming(const Plan& plan, std::int64_t bits_a_second) : rate(bits_a_second) {
-    using namespace std::chrono_literals;
     constexpr std::size_t kUsualMapBytes = 64;
     const Nanos maps = plan.seats() * datagram_time(kUsualMapBytes, rate);
     chunk = datagram_time(kMaxDatagramBytes, rate);
     answer = 2 * (plan.timing.reaction + kLinkDelay) + maps;
     batch = std::max<std::int64_t>(8 * answer / chunk, 4);  // the link then rests for a ninth of the time
-    eager_gap = std::max<Nanos>({4ms, 2 * answer, 20 * maps});
-    idle_gap = std::max<Nanos>(200ms, eager_gap);
+    eager_gap = std::max<Nanos>({plan.timing.policy.eager_maps, 2 * answer, 20 * maps});
+    idle_gap = std::max(plan.timing.policy.idle_maps, eager_gap);
     lease = 3 * eager_gap;
     bus_byte = 8 * plan.timing.bit / std::max<int>(plan.framing.ratio, 1);
     if (chunk < std::int64_t{kMaxDatagramBytes} * bus_byte) credit = 2 * answer + (batch + 1) * chunk;

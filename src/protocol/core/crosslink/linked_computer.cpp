@@ -39,7 +39,7 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
   const Seat seat = head.sender;
   peers_[seat] = {context_.now, context_.now + head.served_for, head.hears, head.eager};
   atlas_.on_map(seat, {context_.plan, map});
-  for (const Range& range : atlas_.held_by(seat)) alarmed_ |= refiller_.on_gained(seat, range);
+  for (const Range& range : atlas_.held_by(seat)) alarmed_ |= archivist_.refiller.on_gained(seat, range);
   if (seat == context_.seat) return;
   take_over_limit(*context_.ports.store, atlas_.retained_from(seat));
   owes_map_ |= head.first;
@@ -49,12 +49,13 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
 
 void LinkedComputer::on_chunk(const DatagramHead& head, ByteSpan chunk) {
   const Store& store = *context_.ports.store;
-  Page page(context_.plan, chunk);
+  Page page = read_chunk(context_.plan, chunk);
   const Stock had = stock_from(store, page.from);
   // A disk that fails would have to keep it all in memory.
   const bool is_wanted =
-      !page.lacks && !journal_.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
-  const bool is_new = is_wanted && scribe_.write(page) && (!had.held || had.end < page.next);
+      !archivist_.journal.failing() && puller_.lacks() && atlas_.may_take(store, head.sender, page.from);
+  const bool is_new =
+      is_wanted && archivist_.scribe.write(page) && page.next > (had.held ? had.end : page.from);
   if (is_new) {
     marks_.hit(Mark::refill);
     unflushed_end_ = std::max(unflushed_end_, page.next);
@@ -70,7 +71,8 @@ SeatSet LinkedComputer::heard() const {
 }
 
 Range LinkedComputer::backlog() const {
-  return trusted() ? Range{frontier_.safe(), scribe_.end()} : Range{kNoPosition, kNoPosition};
+  return follower_.trusted() ? Range{follower_.frontier.safe(), archivist_.scribe.end()}
+                             : Range{kNoPosition, kNoPosition};
 }
 
 void LinkedComputer::send_map(const Puller::Want& want) {
@@ -82,7 +84,7 @@ void LinkedComputer::send_map(const Puller::Want& want) {
       .hears = heard(),
       .server = want.server,
       .wanted = want.range};
-  Lister lister = keeper();
+  Lister lister = archivist_.lister();
   lister.live_from = backlog().end;
   lister.fresh = puller_.fresh();
   const std::size_t size = write_map(context_.plan, *context_.ports.store, lister,
@@ -100,7 +102,7 @@ Nanos LinkedComputer::poll_maps() {
   // The first answer may be an old disk's.
   const bool listens = first_map_at_ == kNever ||
                        (now < first_map_at_ + timing_.answer && std::popcount(heard()) < std::ssize(seats));
-  const auto want = listens ? std::nullopt : puller_.poll({heard(), backlog(), journal_.failing()});
+  const auto want = listens ? std::nullopt : puller_.poll({heard(), backlog(), archivist_.journal.failing()});
   const bool hurries = is_eager() || std::ranges::any_of(seats, [&](const Peer& peer) {
                          return peer.eager && now < peer.mapped_at + timing_.lease;
                        });
@@ -119,7 +121,7 @@ Nanos LinkedComputer::relieve_buses() {
     relief.lackers |= seat_bit(seat);
     next = std::min(next, lapses_at);
   }
-  alarmed_ |= refiller_.leave_to_link(relief);
+  alarmed_ |= archivist_.refiller.leave_to_link(relief);
   return next;
 }
 
@@ -130,9 +132,9 @@ Nanos LinkedComputer::flush_chunks() {
   if (context_.now < due) return due;
   flushed_at_ = context_.now;
   alarmed_ = true;
-  journal_.flush_aside();
+  archivist_.journal.flush_aside();
   if (std::exchange(unflushed_end_, 0) > backlog().first)
-    is_disk_needed() ? journal_.rush() : journal_.hurry();
+    archivist_.is_disk_needed() ? archivist_.journal.rush() : archivist_.journal.hurry();
   return kNever;
 }
 
@@ -149,15 +151,18 @@ Sleep LinkedComputer::act(Nanos now, bool callbacks) {
   return Computer::act(now, callbacks);
 }
 
-// The link's own work waits for its timer, so that it holds up no reply on the bus.
-Nanos LinkedComputer::poll_more() {
-  const bool is_changed = was_trusted_ != trusted() || was_member_ != is_member();
-  was_trusted_ = trusted();
-  was_member_ = is_member();
+void LinkedComputer::before_duties() {
+  const bool is_changed = was_trusted_ != follower_.trusted() || was_member_ != follower_.is_member();
+  was_trusted_ = follower_.trusted();
+  was_member_ = follower_.is_member();
   if (is_changed) puller_.review();
-  const bool has_asked = fetcher_.fetching() && courier_.divert(heard());
+  take_asks();  // before a vouch is hurried, which loads whatever is wanted
+}
+
+// The link's own work waits for its timer, so that it holds up no reply on the bus.
+void LinkedComputer::take_asks() {
+  const bool has_asked = courier_.has_askers() && courier_.divert(heard());
   if (has_asked || puller_.must_be_polled()) link_timer_ = std::min(link_timer_, context_.now + Nanos{1});
-  return Computer::poll_more();
 }
 
 }  // namespace kestrel::protocol::core

@@ -13,13 +13,15 @@
 
 namespace kestrel::protocol::core {
 
-class LinkedComputer : public Computer, public LinkEnd {
+class LinkedComputer : public Computer, public LinkEnd, ComputerDuties::Link {
  public:
   LinkedComputer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       : Computer(plan, self, ports, arena),
         port_(plan, arena),
         atlas_(plan, arena),
-        courier_(context_, timing_, port_, transmitter_, fetcher_, arena) {}
+        courier_(context_, timing_, port_, follower_.transmitter, member_.fetcher, archivist_.heir, arena) {
+    duties_.attach(*this);
+  }
 
   void connect(CrossLink& link, std::int64_t bits_a_second) final;
   void on_datagram(Nanos now, ByteSpan datagram) final;
@@ -39,7 +41,8 @@ class LinkedComputer : public Computer, public LinkEnd {
     bool eager = false;
   };
 
-  Nanos poll_more() final;
+  void before_duties() final;
+  void take_asks() final;
   void poll_link();
   void on_map(const DatagramHead& head, ByteSpan map);
   void on_chunk(const DatagramHead& head, ByteSpan chunk);
@@ -51,8 +54,12 @@ class LinkedComputer : public Computer, public LinkEnd {
 
   [[nodiscard]] SeatSet heard() const;
   [[nodiscard]] Range backlog() const;
-  [[nodiscard]] bool is_eager() const { return !journal_.failing() && (!is_member() || puller_.lacks()); }
+  [[nodiscard]] bool is_eager() const {
+    return !archivist_.journal.failing() && (!follower_.is_member() || puller_.lacks());
+  }
 
+  Context& context_ = follower_.context;
+  Archivist& archivist_ = duties_.archivist();
   LinkTiming timing_;
   DatagramPort port_;
   Atlas atlas_;

@@ -2,7 +2,7 @@
 // refill does not hold up another's backlog. It keeps nothing that the next want does not bring again.
 #pragma once
 
-#include "protocol/core/copies/atlas.hpp"
+#include "protocol/core/copies/chunk.hpp"
 #include "protocol/core/crosslink/datagram.hpp"
 #include "protocol/core/crosslink/link_timing.hpp"
 

@@ -48,20 +48,22 @@ class Passed {
   [[nodiscard]] Nanos anchored_at() const { return first_at_; }
   void for_each(auto visit) const {
     BitReader in(room_);
-    Nanos at = first_at_;
+    can::Event event{.at = first_at_};
+    can::Frame& frame = event.frame;
     for (std::size_t i = 0; i < count_; ++i) {
       const std::uint64_t head = in.get(kHeadBits);
-      at += Nanos{in.get((head & 64) != 0 ? kGapBits : short_gap_bits_)};
-      can::Frame frame{.extended = (head & 1) != 0,
-                       .remote = (head & 2) != 0,
-                       .dlc = static_cast<std::uint8_t>(head >> 2 & 15)};
+      event.at += Nanos{in.get((head & 64) != 0 ? kGapBits : short_gap_bits_)};
+      frame = {.extended = (head & 1) != 0,
+               .remote = (head & 2) != 0,
+               .dlc = static_cast<std::uint8_t>(head >> 2 & 15)};
       frame.id = static_cast<std::uint32_t>(in.get(id_bits(frame)));
       frame.data = std::bit_cast<can::Bytes>(in.get(data_bits(frame)));
       const bool fd = framing_.fd() && in.get(1) != 0;
       std::array<std::uint8_t, can::kMaxFdBytes> bytes;
       for (int byte = 0; fd && byte < can::kFdSizes[frame.dlc]; ++byte)
         bytes[byte] = static_cast<std::uint8_t>(in.get(8));
-      visit(frame, fd ? Payload(bytes.data()) : Payload(), at);
+      event.payload = fd ? bytes.data() : nullptr;
+      visit(event);
     }
   }
 

@@ -26,7 +26,9 @@ class PlanGuard {
   void on_proved() { proved_ = true; }
 
   // Another plan's founding is then no misread frame.
-  [[nodiscard]] bool expects_other_founding(Nanos at) const { return at < other_hello_at_ + kRecovery; }
+  [[nodiscard]] bool expects_other_founding(const Timing& timing, Nanos at) const {
+    return at < other_hello_at_ + timing.policy.rejoin;
+  }
   [[nodiscard]] bool is_supplanted() const { return supplanted_; }
   [[nodiscard]] bool is_proved() const { return proved_; }
   // A majority of the computers had this plan at `sure_at`. A `passive` sender cannot destroy a frame that

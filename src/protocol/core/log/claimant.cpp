@@ -9,8 +9,6 @@ constexpr int kServedCreditBits = 100'000;
 constexpr int kRenewalBits = 20'000;  // before a claim lapses
 // A full bus owes them as much as one that has this to spare.
 constexpr std::int64_t kLeastSparePermille = 125;
-// For the last copies, if disks have gone at once.
-constexpr Nanos kLeastRespite = kRecovery / 2;
 
 constexpr Tag kClaimTag{Kind::pressing_ask, static_cast<int>(Errand::claim)};
 
@@ -41,7 +39,8 @@ void Claimant::fall_silent() {
 Yield Claimant::to_keep_up(const Need& need) const {
   if (losses_.gap == kNever) return Yield::none;
   const Nanos now = context_.now;
-  const Nanos respite = std::max(std::popcount(need.holders) * losses_.gap, kLeastRespite);
+  // At least so long for the last copies, if disks have gone at once.
+  const Nanos respite = std::max(std::popcount(need.holders) * losses_.gap, context_.policy.rejoin / 2);
   const Nanos left = losses_.last_at + respite - now;
   // Later a claim would gain little, and a few entries would be enough to set it off.
   if (left < respite / 2) return Yield::none;

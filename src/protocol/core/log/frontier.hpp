@@ -18,7 +18,7 @@ class Frontier : Planned {
   void learn(Range safe) {
     if (std::exchange(first_, safe.first) != safe.first) {
       ends_ = {};
-      safe_ = 0;
+      safe_ = highest_ = 0;
     }
     safe_ = std::max(safe_, safe.end);
   }
@@ -32,6 +32,7 @@ class Frontier : Planned {
   bool on_synced(Seat seat, Position end) {
     if (end <= ends_[seat]) return false;
     ends_[seat] = end;
+    highest_ = std::max(highest_, end);
     for (const Position one : ends_) {
       if (one > safe_ &&
           std::ranges::count_if(ends_, [&](Position other) { return other >= one; }) > plan_.crashes)
@@ -46,7 +47,7 @@ class Frontier : Planned {
   static bool tells_of_failure(const can::Frame& frame) { return (kAnnouncement.value(frame) & 1) != 0; }
   [[nodiscard]] Position safe() const { return safe_; }
   // Every entry below it has been on some disk.
-  [[nodiscard]] Position stored() const { return std::max(safe_, std::ranges::max(ends_)); }
+  [[nodiscard]] Position stored() const { return std::max(safe_, highest_); }
   // 0 if this node has heard none in this era.
   [[nodiscard]] Position announced(Seat seat) const { return ends_[seat]; }
   [[nodiscard]] Position first() const { return first_; }
@@ -60,6 +61,7 @@ class Frontier : Planned {
  private:
   Position first_ = 0;
   Position safe_ = 0;
+  Position highest_ = 0;  // of these:
   std::array<Position, kMaxComputers> ends_{};
 };
 

@@ -2,20 +2,6 @@
 
 namespace kestrel::protocol::core {
 
-namespace {
-
-// If its mailbox is sending, a veto is loaded one reaction after that frame.
-Nanos time_to_load_behind_a_frame(const Timing& timing) { return 2 * timing.reaction + timing.frame; }
-
-}  // namespace
-
-// With prompt hardware a hold takes any arbitration that a first veto misses.
-Nanos Assenter::time_to_load() const {
-  const Timing& timing = context_.timing;
-  return context_.plan.is_prompt() || context_.plan.is_stock() ? timing.reaction
-                                                               : time_to_load_behind_a_frame(timing);
-}
-
 void Assenter::allow(Nanos at, Nanos time) {
   cause_at_ = std::max(cause_at_, at);
   fair_from_ = std::max(fair_from_, at + time);
@@ -25,7 +11,7 @@ void Assenter::allow(Nanos at, Nanos time) {
 // A veto waits behind whatever its adapter holds, and only an idle bus shows that all have sent that.
 void Assenter::allow_for_stuck_adapters(Nanos at) {
   const Timing& timing = context_.timing;
-  if (context_.plan.is_stock() && line_.busy_from() <= cause_at_ + timing.reaction)
+  if (context_.plan.lacks(Ability::take_back) && line_.busy_from() <= cause_at_ + timing.reaction)
     fair_from_ = std::max(fair_from_, at + timing.reaction + timing.idle);
 }
 
@@ -39,57 +25,57 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
         chain_.vouchers_for(chain_.confirmed() + 1) != 0 || dispute_.is_in_round() ? kFillersInARound : 0;
   strays_ |= chain_.differing();
   // So long an outage leaves a sender error-passive, and it may then rest through the others' frames.
-  const Nanos before = std::exchange(heard_at_, event.at);
+  const Nanos before = line_.kept_before();
+  heard_at_ = event.at;
   if (troubled_at_ > before && event.at > before + plan.timing.stall) {
     proofs_ = 0;
     allow(event.at, plan.timing.calm);
   }
+  // The first frame after a burst wakes every sender that rests.
+  if (troubled_at_ > before) allow(event.at, time_to_load(plan));
   if (line_.interval() > plan.timing.frame) broken_at_ = event.at;
-  // With prompt hardware, the first of the proofs also calls for the second vetoes.
-  if (what.kind == Kind::veto && plan.is_prompt()) proofs_ = 0;
-  if (what.kind == Kind::veto) second_by_ = event.at + time_to_load();
-  if (what.kind == Kind::objection || (what.kind == Kind::veto && plan.is_stock()))
-    return allow(event.at, time_to_load());
-  const bool is_slow = plan.is_prompt()
-                           ? what.kind == Kind::filler
-                           : what.kind != Kind::foreign && frame.base_id() >= plan.id(Kind::life);
+  const bool is_read_back =
+      read_backs_.heard_at() == event.at && (length_ == 0 || read_backs_.heard_from() <= length_);
+  if (is_read_back) proofs_ = 0;
+  if (is_read_back || what.kind == Kind::objection ||
+      (what.kind == Kind::veto && plan.lacks(Ability::take_back)))
+    return allow(event.at, time_to_load(context_.plan));
+  const bool is_outranked = what.kind != Kind::foreign && frame.base_id() >= plan.id(Kind::life);
   const Nanos longest = Payload(event.payload)
                             ? plan.timing.frame
                             : can::worst_bits(frame.size(), frame.extended) * plan.timing.bit;
   allow_for_stuck_adapters(event.at);
-  if (!is_slow || event.at - longest < fair_from_) return;
-  if (event.at - longest < second_by_ && veto_.awaits_second(chain_.length())) return;
+  if (!is_outranked || is_own_proof() || event.at - longest < fair_from_) return;
   // The first proof also serves a later round, if any veto against that has had time too.
-  if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.is_stock() &&
-      event.at - longest >= dispute_.waited().confirmed_at + time_to_load())
-    length_ = std::max(length_, dispute_.awaited());
+  if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.lacks(Ability::take_back) &&
+      event.at - longest >=
+          std::max(dispute_.waited().confirmed_at, read_backs_.heard_at()) + time_to_load(context_.plan))
+    length_ = std::max(length_, dispute_.awaited(read_backs_.checked()));
   // A stock adapter's timestamps show too little.
-  const bool is_unbroken = !plan.is_prompt() && !plan.is_stock() && broken_at_ <= confirmed_at_;
-  if ((proofs_ += is_unbroken ? kProofs : 1) >= kProofs) return;
-  allow(event.at, plan.is_prompt() && veto_.awaits_second(length_) ? time_to_load_behind_a_frame(plan.timing)
-                                                                   : plan.timing.reaction);
+  const bool is_unbroken =
+      !plan.is_prompt() && !plan.lacks(Ability::watch_line) && broken_at_ <= confirmed_at_;
+  if ((proofs_ += is_unbroken ? kProofs : 1) < kProofs) allow(event.at, plan.timing.reaction);
 }
 
 // The gates keep the line busy until a prompt sender has loaded a dropped frame again.
 [[gnu::noinline]] void Assenter::on_error(Nanos at) {
   broken_at_ = at;
   if (line_.nears_burst()) troubled_at_ = at;
-  if (troubled_at_ == at && context_.plan.is_prompt() && proofs_ < kProofs) proofs_ = 0;
+  if (troubled_at_ == at && context_.plan.is_prompt()) proofs_ = 0;
   if (troubled_at_ == at || !context_.plan.is_prompt()) allow(at, context_.timing.reaction);
 }
 
 // A lone computer has no other to make up for one unfair arbitration.
 bool Assenter::is_own_proof() const {
   const Plan& plan = context_.plan;
-  return plan.is_prompt() && plan.majority() > 1 && troubled_at_ < confirmed_at_ &&
-         !veto_.awaits_second(length_);
+  return plan.is_prompt() && plan.majority() > 1 && troubled_at_ < std::max(confirmed_at_, heard_at_);
 }
 
 void Assenter::begin() {
   length_ = dispute_.waited().length;
   confirmed_at_ = dispute_.waited().confirmed_at;
   proofs_ = 0;
-  allow(confirmed_at_, time_to_load());
+  allow(std::max(confirmed_at_, read_backs_.heard_at()), time_to_load(context_.plan));
   allow_for_stuck_adapters(line_.last_heard());
 }
 
@@ -127,7 +113,7 @@ can::Frame Assenter::assent() const {
 void Assenter::fill(bool fills) {
   const Plan& plan = context_.plan;
   if (!fills) return transmitter_.cancel(Kind::filler);
-  const auto salt = static_cast<std::uint8_t>(plan.is_stock() ? 0 : fillers_ % 16);
+  const auto salt = static_cast<std::uint8_t>(plan.lacks(Ability::send_codes) ? 0 : fillers_ % 16);
   transmitter_.want(Kind::filler, {.id = plan.id(Kind::carry, context_.seat), .remote = true, .dlc = salt});
 }
 
@@ -138,7 +124,7 @@ void Assenter::answer_idle_objection(bool trusted) {
     transmitter_.want(Kind::assent, assent_of(context_.plan, context_.seat, length, chain_.digest(length)));
 }
 
-[[gnu::noinline]] Nanos Assenter::poll(bool trusted, bool round_is_due) {
+[[gnu::noinline]] Nanos Assenter::poll(bool trusted, bool round_is_due, bool may_carry) {
   const Plan& plan = context_.plan;
   if (dispute_.holds()) answers_after_ = 0;
   if (!is_active_ && answers_after_ != 0) {
@@ -151,21 +137,26 @@ void Assenter::answer_idle_objection(bool trusted) {
   if (!is_active_ || dispute_.awaited(length_) == 0) length_ = 0;
   // Where proofs take long, a later round does not make it start again.
   if (awaited > length_ && (length_ == 0 || is_own_proof())) begin();
-  if (length_ != 0 && proofs_ >= kProofs) veto_.forget_seconds();
+  read_backs_.read_back(may_carry ? chain_.length() : is_active_ ? dispute_.held() : 0);
+  const bool is_checked = length_ != 0 && read_backs_.checked() >= length_;
   const bool is_fair = context_.now >= fair_from_;
   // The frame after a majority begins before any veto is loaded, so the shortest of all is kept waiting. One
   // set of assents then serves the earlier rounds too.
   const bool ends_round = is_active_ && plan.is_prompt() && may_fill_ > 0 && dispute_.awaits_majority() &&
                           (length_ == 0 || round_is_due);
-  const bool assents = length_ != 0 && !ends_round && (proofs_ >= kProofs || (is_fair && is_own_proof()));
+  // One that is alone has nobody to wait for.
+  const bool assents =
+      is_checked && !ends_round && (proofs_ >= kProofs || (is_fair && is_own_proof()) || line_.alone());
   if (assents) {
     transmitter_.want(Kind::assent, assent());
   } else {
     transmitter_.cancel(Kind::assent);
   }
-  const bool proves = length_ != 0 && !assents && !is_own_proof() &&
-                      (is_fair || (!plan.is_stock() && fair_from_ < context_.now + plan.answer_time()));
+  const bool proves =
+      is_checked && !assents && !is_own_proof() &&
+      (is_fair || (!plan.lacks(Ability::take_back) && fair_from_ < context_.now + plan.answer_time()));
   fill(ends_round || proves);
+  if (may_carry && context_.now < denied_by()) return denied_by();
   return length_ != 0 && !is_fair ? fair_from_ : kNever;
 }
 

@@ -5,36 +5,42 @@
 // so one computer that is cut off, or is deceived by a fault, misleads nobody.
 //
 //   - With prompt hardware the assent is that frame, since it ranks just below the vetoes. One that has lost
-//   to
-//     a veto is taken back in time, because a *hold* follows the veto: see order/veto.hpp.
-//   - Otherwise the computer first hears two such frames, which rank below every veto. It also does
-//     so after a burst, and while it needs a second veto. A sender that rests after an outage misses the
-//     first of the two, but is woken by it. If the bus is idle, the computer sends *fillers* for that.
+//     to a veto is taken back in time, because a *hold* follows the veto: see order/veto.hpp. After a burst,
+//     some other frame must first wake the senders that rest.
+//   - Otherwise the computer first hears two such frames, which rank below every veto. A sender that rests
+//     misses the first of the two, but is woken by it.
+//   - If the bus is idle, the computer sends *fillers* for those frames.
+//   - It first reads back whatever a veto has left unchecked, and the arbitrations count from then.
 #pragma once
 
-#include "protocol/core/order/veto.hpp"
+#include "protocol/core/order/read_backs.hpp"
 
 namespace kestrel::protocol::core {
 
 class Assenter {
  public:
-  Assenter(const Context& context, const Chain& chain, const Line& line, const Dispute& dispute, Veto& veto,
-           Transmitter& transmitter)
+  Assenter(const Context& context, const Chain& chain, const Line& line, const Dispute& dispute,
+           ReadBacks& read_backs, Transmitter& transmitter)
       : context_(context),
         chain_(chain),
         line_(line),
         dispute_(dispute),
-        veto_(veto),
+        read_backs_(read_backs),
         transmitter_(transmitter) {}
 
   // Those in a dispute.
   void on_frame(Decoded what, const can::Event& event);
   void on_error(Nanos at);
-  // `round_is_due`: for frames that are not yet confirmed. Returns when to call again.
-  Nanos poll(bool trusted, bool round_is_due);
+  // `round_is_due`: for frames that are not yet confirmed. `may_carry`: its whole log, confirmed or not.
+  // Returns when to call again.
+  Nanos poll(bool trusted, bool round_is_due, bool may_carry);
   // An objection has passed that it takes for a babbler's. A reader whose timestamps differ a little may not,
   // and then needs assents to the next round.
   void on_idle_objection() { answers_after_ = chain_.confirmed(); }
+  // No sender is yet to check any of this log, or to have had the time to deny it.
+  [[nodiscard]] bool is_read_back() const {
+    return read_backs_.checked() >= chain_.length() && context_.now >= denied_by();
+  }
   // It need not be polled.
   [[nodiscard]] bool is_idle() const { return !is_active_ && answers_after_ == 0 && !dispute_.holds(); }
 
@@ -47,7 +53,7 @@ class Assenter {
   // An event at that time may have given a sender something to load, which takes so long.
   void allow(Nanos at, Nanos time);
   void allow_for_stuck_adapters(Nanos at);
-  [[nodiscard]] Nanos time_to_load() const;
+  [[nodiscard]] Nanos denied_by() const { return read_backs_.heard_at() + context_.plan.answer_time(); }
   [[nodiscard]] bool is_own_proof() const;
   [[nodiscard]] Length early_length() const;
   [[nodiscard]] can::Frame assent() const;
@@ -57,14 +63,13 @@ class Assenter {
   const Chain& chain_;
   const Line& line_;
   const Dispute& dispute_;
-  Veto& veto_;
+  ReadBacks& read_backs_;
   Transmitter& transmitter_;
   Length length_ = 0;         // that it is working towards an assent for
   Length answers_after_ = 0;  // see on_idle_objection
   Nanos confirmed_at_ = kLongAgo;
   Nanos cause_at_ = kLongAgo;     // the last that was allowed for
   Nanos fair_from_ = kLongAgo;    // an arbitration that begins from then on lacks no veto
-  Nanos second_by_ = kLongAgo;    // likewise, while it awaits a second veto
   Nanos broken_at_ = kLongAgo;    // the last error, or silence that could hide an outage
   Nanos heard_at_ = kLongAgo;     // the last frame
   Nanos troubled_at_ = kLongAgo;  // by so many errors that a sender may be resting

@@ -1,0 +1,71 @@
+// How long a holder makes its chunks.
+//
+// A disk that restarts or is cut off loses about one chunk, and each chunk costs about one frame more
+// than its entries. So the best length goes with the square root of what passes from one such *mishap* to the
+// next. It is chosen for the steadiest disk that lacks the chunk, since one new copy is what saves an entry.
+// Without a group, last copies go in short ones, since that under way is lost for good with its holder.
+#pragma once
+
+#include "protocol/core/copies/chunk.hpp"
+#include "protocol/core/log/holdings.hpp"
+
+namespace kestrel::protocol::core {
+
+class ChunkLengths {
+ public:
+  explicit ChunkLengths(const Context& context) : context_(context) {}
+
+  // `erred`: since the last. That is a mishap to a disk that has lately missed chunks, which may not tell of
+  // each.
+  void on_frame(bool erred) {
+    ++frames_;
+    for (Calm& calm : calms_) {
+      if (erred && context_.now < calm.missed_at + context_.policy.rejoin / 2) end(calm);
+    }
+  }
+  void on_blank(Seat seat) { calms_[seat] = {frames_}; }
+  void on_miss(Seat seat) {
+    end(calms_[seat]);
+    calms_[seat].missed_at = context_.now;
+  }
+  // The last server's have stopped.
+  void on_takeover() {
+    for (Calm& calm : calms_) end(calm);
+  }
+
+  [[nodiscard]] std::size_t bits_for(const Need& need, bool grouped) const {
+    std::uint32_t frames = kLeastFrames;
+    for_each_node(need.lackers, [&](Seat seat) {
+      frames = std::max({frames, frames_ - calms_[seat].from, calms_[seat].before});
+    });
+    const std::size_t calm = std::min(frames, kMostFrames) * chunk_frame_bits(context_.plan);
+    std::size_t bits = kOverheadBits;
+    while (bits * bits < kOverheadBits * calm) bits += bits / 8;
+    const bool is_last = !grouped && need.scarcity() == context_.plan.seats() - 1;
+    return is_last ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
+  }
+
+ private:
+  static constexpr std::size_t kOverheadBits = 88;
+  static constexpr std::uint32_t kLeastFrames = 32;
+  static constexpr std::uint32_t kMostFrames = 4096;
+  static constexpr std::size_t kLastCopyFrames = 11;  // a chunk then ends within 2,000 bit times
+
+  // These count frames.
+  struct Calm {
+    std::uint32_t from = 0;
+    std::uint32_t before = 0;  // the length of the last
+    Nanos missed_at = kLongAgo;
+  };
+
+  // One mishap may show in several ways.
+  void end(Calm& calm) const {
+    if (frames_ - calm.from >= kLeastFrames / 2) calm.before = frames_ - std::exchange(calm.from, frames_);
+  }
+
+  const Context& context_;
+  std::array<Calm, kMaxComputers> calms_{};
+  std::uint32_t frames_ = 0;
+};
+
+}  // namespace kestrel::protocol::core
