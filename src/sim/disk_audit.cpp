@@ -73,7 +73,8 @@ std::string DiskAudit::surplus_on(NodeId computer, std::vector<Piece> pieces) co
                             : eras.may_have({piece.first, piece.end - 1}))
       continue;
     return fmt::format(
-        "{}'s disk has position {}, which this run never had, so there is a segment of another run; move its "
+        "{}'s disk has position {}, which this run never had, so there is a log file of another run; move "
+        "its "
         "disk away, and that computer is refilled from the others",
         reader.info().vehicle.nodes[computer].name, piece.end - 1);
   }
@@ -85,7 +86,7 @@ std::string DiskAudit::objection_to(NodeId computer, const std::vector<Piece>& p
   const vehicle::Vehicle& vehicle = reader.info().vehicle;
   const auto differs = [&](const Piece& piece, std::string_view from) {
     return fmt::format(
-        "{}'s disk differs from {} between positions {} and {}, so there is a segment of another run; move "
+        "{}'s disk differs from {} between positions {} and {}, so there is a log file of another run; move "
         "its "
         "disk away, and that computer is refilled from the others",
         vehicle.nodes[computer].name, from, piece.first, piece.end - 1);

@@ -43,10 +43,10 @@ void DiskGuard::vouch_for(NodeId computer, bool has_served) try {
 
 void DiskGuard::require_own(const std::filesystem::path& disk) const {
   if (!exists(folder_ / record::kRecordFile)) {
-    throw vehicle::InputError(
-        fmt::format("{} has no mark, or a segment without a label; run `kestrel node` again, so that the bus "
-                    "holds it against the record",
-                    disk.string()));
+    throw vehicle::InputError(fmt::format(
+        "{} has no mark, or a log file without a label; run `kestrel node` again, so that the bus "
+        "holds it against the record",
+        disk.string()));
   }
   const record::Reader reader(folder_);
   UnmarkedDisks unmarked;

@@ -24,7 +24,7 @@ using disk::kMarkFile;
 // The lineage of a disk with segments of two logs.
 const record::Lineage kMixed{"mixed"};
 constexpr std::string_view kIsMixed =
-    "has segments of two runs; if a backup was unpacked over this folder, unpack it into an empty one";
+    "has log files of two runs; if a backup was unpacked over this folder, unpack it into an empty one";
 
 struct DiskMark {
   record::Lineage lineage;

@@ -246,10 +246,10 @@ void UnmarkedDisks::compare_with_each_other() const {
     if (!conflict_without(&one)) suspects.push_back(one.folder().string());
   }
   if (suspects.empty()) suspects.emplace_back("more than one");
-  throw vehicle::InputError(
-      fmt::format("the disks differ at position {}, so {} has a segment of another run; move that disk away, "
-                  "and its computer is refilled from the others",
-                  *position, fmt::join(suspects, " or ")));
+  throw vehicle::InputError(fmt::format(
+      "the disks differ at position {}, so {} has a log file of another run; move that disk away, "
+      "and its computer is refilled from the others",
+      *position, fmt::join(suspects, " or ")));
 }
 
 void UnmarkedDisks::finish() {

@@ -56,7 +56,7 @@ def test_where_the_record_is_dropped_such_disks_are_held_against_each_other(kest
     if copied:
         forge_entry(tmp_path / SEGMENT)
     said = kestrel("run", six, *QUICK, "--resume", "--out", tmp_path, status=2 if copied else 0).stderr
-    assert ("node-00 has a segment of another run" in said) == copied
+    assert ("node-00 has a log file of another run" in said) == copied
 
 
 def test_damage_to_a_labels_list_disowns_nothing(kestrel, six, tmp_path):
@@ -81,7 +81,7 @@ def test_a_running_computer_serves_nothing_of_a_segment_copied_over_its_own(kest
         shutil.copy(tmp_path / "other" / SEGMENT, folder / SEGMENT)
         kestrel("continue", folder)
         kestrel("inject", folder, "crash", "node=fc-b", "restart_after_ms=20", "disk=empty")
-        eventually(lambda: f"{SEGMENT} is a segment of another run" in run.output(), "its refusal")
+        eventually(lambda: f"{SEGMENT} is a log file of another run" in run.output(), "its refusal")
         run.run_on(1)
         run.process.terminate()
         run.process.wait()

@@ -79,7 +79,7 @@ def test_segments_of_another_run_are_noticed_at_the_end_of_a_long_log(kestrel, s
         for ending in "klog", "lineage":
             shutil.copy(source / f"00000000.{ending}", disk / f"{number:08}.{ending}")
     refused = kestrel("run", six, "--resume", "--out", tmp_path / "run", status=2)
-    assert "segments of two runs" in refused.stderr
+    assert "log files of two runs" in refused.stderr
 
 
 @pytest.mark.parametrize("name", ["six-nodes", "long-messages", "small-frames"])
