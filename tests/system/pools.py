@@ -102,11 +102,15 @@ class Machine:
             shutil.rmtree(self.folder)
 
     def pause(self):
-        for _ in range(2):  # one may just have been started
-            send(self.join.family()[::-1], signal.SIGSTOP)
+        """The oldest stop first and go on last, so that none sees that its child has stood still."""
+        paused = []
+        while running := [pid for pid in self.join.family() if pid not in paused]:
+            send(running[:1], signal.SIGSTOP)
+            eventually(lambda: process_state(running[0]) in ("T", None), "its pause", 300)
+            paused.append(running[0])
 
     def resume(self):
-        send(self.join.family(), signal.SIGCONT)
+        send(self.join.family()[::-1], signal.SIGCONT)
 
 
 class Pool(contextlib.ExitStack):
