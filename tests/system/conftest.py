@@ -20,6 +20,7 @@ import pytest
 from breaches import failures_in
 from known import KnownBreach
 from pools import Pool, can_make_networks
+from running import HANG_S
 from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -135,7 +136,7 @@ def binary():
 def kestrel(binary):
     """kestrel("frame", "123#00") runs the program and checks its exit status. None allows any but a crash."""
 
-    def run(*arguments, status=0, timeout=300, **options):
+    def run(*arguments, status=0, timeout=HANG_S, **options):
         result = subprocess.run(
             [binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options
         )

@@ -4,9 +4,13 @@ import os
 import re
 import subprocess
 
+from running import HANG_S
+
 
 def tool(*command, **options):
-    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=120, **options).stdout
+    return subprocess.run(
+        command, capture_output=True, text=True, check=True, timeout=HANG_S, **options
+    ).stdout
 
 
 def with_mended_decoder(root, folder):

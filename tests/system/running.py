@@ -7,8 +7,11 @@ import subprocess
 import time
 from pathlib import Path
 
+# Seconds after which work is taken to hang. It is no measure of speed, so a busy machine must not reach it.
+HANG_S = 900
 
-def eventually(condition, what, patience=60):
+
+def eventually(condition, what, patience=300):
     deadline = time.monotonic() + patience
     while not (result := condition()):
         assert time.monotonic() < deadline, f"never happened: {what}"
@@ -80,7 +83,7 @@ class Running:
         eventually(lambda: self.status()["time_s"] >= target, "progress")
 
     def wait(self, status=0):
-        assert self.process.wait(timeout=120) == status, self.output()
+        assert self.process.wait(timeout=HANG_S) == status, self.output()
 
     def interrupt(self):
         """Ctrl-C, which a terminal sends to the whole foreground group. Every promise must have held."""

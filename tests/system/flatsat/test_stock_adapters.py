@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from running import HANG_S
 from runs import summary_of
 
 FAULTS = """duration_s = 1.0
@@ -90,7 +91,7 @@ def test_no_outage_restarts_the_group(simulate, flatsat, tmp_path):
 
 def test_the_firmware_acts_as_the_simulated_node_does(root, binary, flatsat):
     command = [root / "port/measure.py", flatsat, "imu", "--faults", root / "port/calm.toml"]
-    subprocess.run([sys.executable, *command, "--build", binary.parent], check=True, timeout=300)
+    subprocess.run([sys.executable, *command, "--build", binary.parent], check=True, timeout=HANG_S)
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import textwrap
 import pytest
 from ground_vehicles import LONG, write_vehicle
 from pooled_fleets import Fleet
-from running import Running, eventually
+from running import HANG_S, Running, eventually
 from runs import json_lines, summary_of
 
 
@@ -202,7 +202,9 @@ def test_a_step_can_end_at_a_delivery(kestrel, binary, history_of, tmp_path):
 
 def run_pytest(folder, environment):
     command = [sys.executable, "-m", "pytest", "-q", "-p", "kestrel.testing", "--basetemp", "base"]
-    result = subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True, timeout=300)
+    result = subprocess.run(
+        command, cwd=folder, env=environment, capture_output=True, text=True, timeout=HANG_S
+    )
     assert result.returncode == 0, result.stdout
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from inputs import NINE_WITH_LIFE_SIGNS
 from known import known_breach
+from running import HANG_S
 from sketches import crash, fault, write_scenario
 
 
@@ -16,7 +17,7 @@ def measure(root, binary, vehicle, *nodes):
     path = vehicle if isinstance(vehicle, Path) else root / f"vehicles/{vehicle}.toml"
     command = [root / "port/measure.py", path, *nodes]
     result = subprocess.run(
-        [sys.executable, *command, "--build", binary.parent], capture_output=True, text=True, timeout=300
+        [sys.executable, *command, "--build", binary.parent], capture_output=True, text=True, timeout=HANG_S
     )
     assert result.returncode == 0, result.stderr
     return json.loads(result.stdout)
@@ -143,7 +144,7 @@ def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):
 
 def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
     command = [sys.executable, root / "port/closed_loop.py", "--build", binary.parent]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=HANG_S)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["calls"] > 100
     assert 4000 < json.loads(result.stdout)["cross_link_bytes"] < 16_000
@@ -152,7 +153,7 @@ def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
 def test_a_vehicle_with_programs_is_measured(root, binary):
     command = [root / "port/measure.py", root / "examples/closed_loop/vehicle.toml", "fc-b"]
     options = ["--faults", root / "port/closed_loop.toml", "--build", binary.parent]
-    cost = json.loads(subprocess.check_output([sys.executable, *command, *options], timeout=300))["fc-b"]
+    cost = json.loads(subprocess.check_output([sys.executable, *command, *options], timeout=HANG_S))["fc-b"]
     assert cost["flash_bytes"] > 0 and cost["instructions"]["urgent data"]["median"] > 0
 
 

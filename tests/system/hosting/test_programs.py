@@ -6,10 +6,13 @@ import sys
 import textwrap
 
 import pytest
+from running import HANG_S
 
 
 def succeed(*command, **options):
-    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=300, **options)
+    result = subprocess.run(
+        list(map(str, command)), capture_output=True, text=True, timeout=HANG_S, **options
+    )
     assert result.returncode == 0, result.stdout[-4000:] + result.stderr[-4000:]
     return result.stdout
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 
 from fmus import needs_fmi
+from running import HANG_S
 
 # These move with the protocol: times, loads, positions and random bytes. Counts and words must match.
 FIGURE = re.compile(r'\d+\.\d+|(?<="t":)\d+|(?<="pos":)\d+|(?<=position )\d+|(?<="data":")\w+')
@@ -51,7 +52,7 @@ def follow(page, binary, tmp_path):
     script, quotes = steps_of(page.read_text())
     fresh = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
     result = subprocess.run(
-        ["bash", "-ec", script], cwd=tmp_path, env=fresh, capture_output=True, text=True, timeout=600
+        ["bash", "-ec", script], cwd=tmp_path, env=fresh, capture_output=True, text=True, timeout=HANG_S
     )
     assert result.returncode == 0, result.stdout[-3000:] + result.stderr[-3000:]
     for quoted, printed in zip(quotes, result.stdout.split(END_OF_BLOCK + "\n")[:-1], strict=True):
@@ -72,7 +73,11 @@ def test_the_tutorial_and_its_ci_job_run_as_they_are_printed(root, binary, envir
     assert len(job) == 3
     folder = tmp_path / "runs/tutorial"
     subprocess.run(
-        ["bash", "-ec", "\n".join(job)], cwd=folder, env=environment | {"SEEDS": "2"}, check=True, timeout=600
+        ["bash", "-ec", "\n".join(job)],
+        cwd=folder,
+        env=environment | {"SEEDS": "2"},
+        check=True,
+        timeout=HANG_S,
     )
     assert (folder / "run.xml").exists() and (folder / "campaign.xml").exists()
 
@@ -82,7 +87,7 @@ def test_the_cpp_program_builds_and_runs_as_it_is_printed(root, binary, environm
     source, commands = re.findall(r"```\w+\n(.*?)```", (root / "docs/api.md").read_text(), re.DOTALL)[:2]
     (folder / "echo.cpp").write_text(source)
     built = environment | {"PKG_CONFIG_PATH": binary.parent}
-    subprocess.run(["bash", "-ec", commands], cwd=folder, env=built, check=True, timeout=600)
+    subprocess.run(["bash", "-ec", commands], cwd=folder, env=built, check=True, timeout=HANG_S)
     reading, echo, *_ = history_of(folder / "run", "--event", "deliver", "--node", "fc-a")
     assert (echo["stream"], echo["data"]) == ("heater.state", reading["data"])
 

@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pytest
+from running import HANG_S
 
 # With the program as $1, the vehicle as $2, and an empty folder as $3.
 ON_A_SMALL_FILE_SYSTEM = """
@@ -27,7 +28,7 @@ def test_a_resume_on_a_full_file_system_is_refused_and_works_once_there_is_room(
     if subprocess.run([*alone, "mount", "-t", "tmpfs", "small", tmp_path], capture_output=True).returncode:
         pytest.skip("this user cannot mount a file system of its own")
     command = [*alone, "sh", "-c", ON_A_SMALL_FILE_SYSTEM, "sh", binary, six, tmp_path]
-    ran = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=HANG_S)
     held = "All promises held"
     assert ran.stdout.splitlines() == ["with 0: 2", "unchanged", held, "with 80K: 2", held], ran.stderr
     assert "cannot resume: its file system is full" in ran.stderr

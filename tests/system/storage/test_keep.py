@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from preload import preload
-from running import Running, eventually
+from running import HANG_S, Running, eventually
 from runs import json_lines, page_data, summary_of
 from stored import changed, files_in, unmark, with_checking_camera
 
@@ -250,7 +250,9 @@ def test_a_run_that_is_killed_as_it_drops_still_opens(kestrel, binary, six, tmp_
     run = tmp_path / "run"
     arguments = ["run", six, "--duration", 3.2, "--in-process", *KEEP, "--out", run]
     environment = os.environ | preload("sudden_kill", tmp_path) | {"KILL_BEFORE": step}
-    killed = subprocess.run([binary, *map(str, arguments)], env=environment, capture_output=True, timeout=300)
+    killed = subprocess.run(
+        [binary, *map(str, arguments)], env=environment, capture_output=True, timeout=HANG_S
+    )
     assert killed.returncode == -signal.SIGKILL
     summary = checked(kestrel, run)
     assert summary["simulated_s"] >= 3 and bool(summary["dropped"]) == step.startswith("remove")

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from running import HANG_S
 from stored import files_in
 
 QUICK = ["--duration", 0.1]
@@ -35,7 +36,7 @@ def with_mounts(kestrel, binary, six, tmp_path):
 
     def play(script, mounted):
         command = [*alone, "sh", "-c", script, "sh", binary, six, run, mounted, spot]
-        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+        return subprocess.run(command, capture_output=True, text=True, timeout=HANG_S)
 
     return play
 

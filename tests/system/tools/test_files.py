@@ -4,6 +4,7 @@ import re
 import subprocess
 
 import pytest
+from running import HANG_S
 
 
 def test_every_command_has_help_with_an_example(kestrel):
@@ -41,7 +42,7 @@ def test_shipped_vehicles_are_what_the_generator_makes(kestrel, root):
 
 def test_the_debian_package_runs_the_mission(binary, tmp_path):
     def call(*command):
-        subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
+        subprocess.run(command, cwd=tmp_path, check=True, timeout=HANG_S)
 
     call("cpack", "--config", binary.parent / "CPackConfig.cmake", "-B", tmp_path)
     call("dpkg-deb", "--extract", next(tmp_path.glob("kestrel_*.deb")), "root")
