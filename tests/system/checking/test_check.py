@@ -121,7 +121,7 @@ def test_the_last_line_says_that_the_record_is_cut_short(kestrel, run, tmp_path)
 
 
 def test_the_last_line_says_that_the_run_was_stopped_early(binary, kestrel, six, tmp_path):
-    arguments = ["run", six, "--duration", 600, "--realtime", "--out", tmp_path / "run"]
+    arguments = ["run", six, "--duration", 3600, "--realtime", "--out", tmp_path / "run"]
     with Running(binary, arguments, tmp_path / "run", tmp_path / "log") as running:
         running.run_on(0.1)
         running.process.send_signal(signal.SIGINT)

@@ -112,7 +112,7 @@ def test_a_command_whose_result_is_its_output_fails_without_it(kestrel, recorded
 
 @pytest.mark.parametrize("nohup", [False, True])
 def test_a_hangup_winds_a_run_up_unless_it_is_under_nohup(binary, six, tmp_path, nohup):
-    arguments = "run", six, "--duration", 600, "--realtime", "--out", tmp_path / "run"
+    arguments = "run", six, "--duration", 3600, "--realtime", "--out", tmp_path / "run"
     # In the child, since pytest's workers do not always run a test in their main thread.
     inherit = functools.partial(signal.signal, signal.SIGHUP, signal.SIG_IGN if nohup else signal.SIG_DFL)
     with Running(binary, arguments, tmp_path / "run", tmp_path / "log", preexec_fn=inherit) as run:

@@ -194,7 +194,7 @@ def test_the_plant_dies_with_the_bus_and_starts_afresh_on_resuming(
 ):
     arguments, out = tank.write(), tmp_path / "run"
     with Running(
-        binary, [*arguments, "--realtime", "--duration", 600], out, tmp_path / "log", environment
+        binary, [*arguments, "--realtime", "--duration", 3600], out, tmp_path / "log", environment
     ) as run:
         run.run_on(0.3)
         pids = run.pids()

@@ -67,7 +67,7 @@ def test_being_killed_by_the_scenario_or_from_outside_is_no_failure(
 ):
     vehicle, out = heater("pass"), tmp_path / "run"
     vehicle.write_text(vehicle.read_text().replace('"./heater.py"', f'{wrapper}"{tmp_path}/heater.py"'))
-    arguments = ["run", vehicle, "--duration", 600, "--realtime", "--out", out]
+    arguments = ["run", vehicle, "--duration", 3600, "--realtime", "--out", out]
     with Running(binary, arguments, out, tmp_path / "log", environment) as run:
         run.wait_for_view(5)
         kestrel("inject", out, "crash", "node=heater", "restart_after_ms=50")

@@ -34,7 +34,7 @@ def paced(binary, vehicle, tmp_path):
 
     def start(*command, folder=""):
         out = tmp_path / "run"
-        arguments = [*command, vehicle, "--duration", 600, "--realtime", "--out", out]
+        arguments = [*command, vehicle, "--duration", 3600, "--realtime", "--out", out]
         return Running(binary, arguments, out / folder, tmp_path / "log")
 
     return start

@@ -11,7 +11,7 @@ from running import Running, eventually
 @pytest.fixture
 def start(binary, six, tmp_path):
     def run(*command):
-        arguments = *command, six, "--duration", 600, "--realtime", "--in-process", "--out", tmp_path / "run"
+        arguments = *command, six, "--duration", 3600, "--realtime", "--in-process", "--out", tmp_path / "run"
         return Running(binary, arguments, tmp_path / "run", tmp_path / "log")
 
     return run

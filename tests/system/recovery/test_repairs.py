@@ -109,7 +109,7 @@ def test_a_dead_node_is_restarted(run, kill, remedy, restarted):
 def test_inject_repairs_and_restarts_and_says_when_nothing_happened(kestrel, binary, six, tmp_path):
     out = tmp_path / "run"
     with Running(
-        binary, ["run", six, "--duration", 600, "--realtime", "--out", out], out, tmp_path / "log"
+        binary, ["run", six, "--duration", 3600, "--realtime", "--out", out], out, tmp_path / "log"
     ) as live:
         live.wait_for_view(6)
         for fault, remedy in [("crash", "restart"), ("pause", "repair")]:

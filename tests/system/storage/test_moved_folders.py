@@ -164,7 +164,7 @@ def test_nodes_in_the_bus_process_respect_a_computers_lock_too(fly, out):
 @pytest.fixture
 def without_fc_a(binary, kestrel, six, out, tmp_path):
     with Running(
-        binary, ["run", six, "--duration", 600, "--realtime", "--out", out], out, tmp_path / "log"
+        binary, ["run", six, "--duration", 3600, "--realtime", "--out", out], out, tmp_path / "log"
     ) as run:
         run.wait_for_view(6)
         kestrel("inject", out, "crash", "node=fc-a")

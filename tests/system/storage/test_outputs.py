@@ -24,7 +24,7 @@ def in_container(binary):
 def test_a_run_in_another_container_leaves_a_live_run_alone(binary, in_container, six, tmp_path):
     out = tmp_path / "run"
     with Running(
-        binary, ["run", six, "--realtime", "--duration", 600, "--out", out], out, tmp_path / "log"
+        binary, ["run", six, "--realtime", "--duration", 3600, "--out", out], out, tmp_path / "log"
     ) as run:
         run.run_on(0.2)
         for more in [], ["--resume"]:
@@ -35,7 +35,7 @@ def test_a_run_in_another_container_leaves_a_live_run_alone(binary, in_container
 
 def test_a_fleet_in_another_container_leaves_a_live_fleet_alone(binary, in_container, six, tmp_path):
     out = tmp_path / "fleet"
-    arguments = ["fleet", six, "--vehicles", 2, "--realtime", "--duration", 600, "--out", out]
+    arguments = ["fleet", six, "--vehicles", 2, "--realtime", "--duration", 3600, "--out", out]
     with Running(binary, arguments, out, tmp_path / "log") as fleet:
         eventually(lambda: len(list(out.glob("*/disks/node-00"))) == 2, "both vehicles' disks")
         second = in_container("fleet", six, "--vehicles", "1", "--duration", "0.1", "--out", out)
@@ -52,7 +52,7 @@ def test_a_launcher_of_another_run_does_not_clear_disks_that_are_in_use(binary, 
             six,
             "--realtime",
             "--duration",
-            600,
+            3600,
             "--listen",
             "127.0.0.1:0",
             "--out",
