@@ -68,10 +68,12 @@ std::uint32_t Identity::stated_tenure_ms(Nanos now) const {
 void Identity::hear(const can::Frame& frame, Nanos now) {
   if (now >= std::exchange(heard_at_, now) + silence_) hearing_since_ = now;
   if (!is_claim(plan_, frame)) {
+    if (is_own(frame)) suspect();
     asks_ |= now >= asked_at_ + silence_ && is_own(frame);
     return;
   }
   if (frame.id != claim_id(plan_, self_)) return;
+  suspect();
   const Claim said = kClaim.value(frame);
   const std::uint32_t other = said.nonce;
   const std::uint32_t detail = said.detail;
@@ -87,6 +89,27 @@ void Identity::hear(const can::Frame& frame, Nanos now) {
   }
 }
 
+void Identity::on_look(Nanos now) {
+  if (now < std::exchange(looked_at_, now).value_or(now) + silence_) return;
+  waking_ = waking_ == Waking::no ? Waking::reading : Waking::reading_in_doubt;
+}
+
+void Identity::suspect() {
+  if (waking_ == Waking::reading) waking_ = Waking::reading_in_doubt;
+}
+
+void Identity::on_none_waiting() {
+  if (waking_ == Waking::reading) waking_ = Waking::no;
+  if (waking_ != Waking::reading_in_doubt) return;
+  waking_ = Waking::asking;
+  asks_ = true;
+}
+
+// It may have been paused since it last looked, with a frame in its hand.
+bool Identity::lets_stack_send(Nanos now) const {
+  return waking_ == Waking::no && now >= answer_due_ && now < looked_at_.value_or(now) + silence_;
+}
+
 std::optional<can::Frame> Identity::poll(Nanos now) const {
   if (must_stop_ || (!asks_ && !to_tell_)) return std::nullopt;
   const Claim claim = to_tell_ ? Claim{nonce_, receipt_for(to_tell_->nonce, to_tell_->tenure_ms), 1}
@@ -100,6 +123,10 @@ void Identity::on_written(Nanos now) {
     return;
   }
   asks_ = false;
+  if (waking_ == Waking::asking) {
+    waking_ = Waking::no;
+    answer_due_ = now + silence_ / 4;  // many round trips, and little of the time that a rejoin may take
+  }
   if (now < asked_at_ + silence_) return;
   stated_ms_ = tenure_ms(now);
   asked_at_ = now;
@@ -121,6 +148,19 @@ void IdentityGuard::ask_around(socketcan::Socket& socket) {
   }
 }
 
+std::optional<can::Event> IdentityGuard::read(socketcan::Socket& socket) {
+  for (;;) {
+    const Nanos now = socketcan::steady_now();  // first, so that a pause in between counts
+    const std::optional<can::Event> event = socket.read();
+    identity_.on_look(now);
+    if (identity_.is_reading_backlog() &&
+        (event ? event->kind == can::EventKind::overrun : socket.has_untold_loss()))
+      identity_.on_frames_lost();
+    if (!event) identity_.on_none_waiting();
+    if (!event || passes(*event, socket)) return event;
+  }
+}
+
 bool IdentityGuard::passes(const can::Event& event, socketcan::Socket& socket) {
   if (event.kind > can::EventKind::sent) return true;
   if (event.kind == can::EventKind::received) identity_.hear(event.frame, socketcan::steady_now());
@@ -130,10 +170,11 @@ bool IdentityGuard::passes(const can::Event& event, socketcan::Socket& socket) {
   return !Identity::is_claim(plan_, event.frame);
 }
 
-void IdentityGuard::serve(socketcan::Socket& socket) {
+bool IdentityGuard::serve(socketcan::Socket& socket) {
   const Nanos now = socketcan::steady_now();
   if (const std::optional<can::Frame> claim = identity_.poll(now); claim && socket.write(*claim))
     identity_.on_written(now);
+  return identity_.lets_stack_send(now);
 }
 
 }  // namespace kestrel::flatsat

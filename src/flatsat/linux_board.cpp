@@ -117,14 +117,13 @@ void LinuxBoard::load(BusId /*bus*/, int /*mailbox*/, const can::Frame& frame) {
 }
 
 void LinuxBoard::write() {
-  identity_.serve(socket_);
-  if (disk_.own.serve(socket_)) unwritten_ = unwritten_ && !socket_.write(handed_);
+  const bool is_of_this_run = disk_.own.serve(socket_);
+  if (identity_.serve(socket_) && is_of_this_run) unwritten_ = unwritten_ && !socket_.write(handed_);
 }
 
 std::optional<can::Event> LinuxBoard::read() {
-  std::optional<can::Event> event = socket_.read();
-  while (event && !(identity_.passes(*event, socket_) && disk_.own.passes(*event, socket_)))
-    event = socket_.read();
+  std::optional<can::Event> event = identity_.read(socket_);
+  while (event && !disk_.own.passes(*event, socket_)) event = identity_.read(socket_);
   if (!event) return event;
   // The kernel's timestamps are late, and the stack's must not be.
   event->started = event->at = last_event_ = std::max(last_event_, event->at - jitter_);

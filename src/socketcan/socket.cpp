@@ -43,6 +43,13 @@ std::optional<Value> note_in(msghdr& message, int type) {
   return std::nullopt;
 }
 
+std::array<std::uint32_t, SK_MEMINFO_VARS> memory_of(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory;
+}
+
 std::optional<can::Event> error_of(const can_frame& frame) {
   using enum can::EventKind;
   using can::ErrorState;
@@ -166,11 +173,10 @@ bool Socket::has_dropped_frame() const {
       Nanos{std::chrono::seconds(kIdleBits)} / std::max(interface_.bitrate.value_or(1'000'000), 1U);
   const bool had_its_chance = heard_at_ > written_at_ + kSlowestEcho && now > heard_at_ + idle;
   if (!had_its_chance && now < written_at_ + patience_) return false;
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  ::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory[SK_MEMINFO_WMEM_ALLOC] == 0;
+  return memory_of(fd())[SK_MEMINFO_WMEM_ALLOC] == 0;
 }
+
+bool Socket::has_untold_loss() const { return memory_of(fd())[SK_MEMINFO_DROPS] != dropped_; }
 
 std::optional<can::Event> Socket::receive() {
   for (std::optional<can::Event> event = std::exchange(after_overrun_, std::nullopt);;) {

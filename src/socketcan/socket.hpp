@@ -36,6 +36,8 @@ class Socket {
   // interface has been set down or removed. After that one, a bus-off or a `flushed`, the kernel has dropped
   // what it had to send.
   std::optional<can::Event> read();
+  // Whether its queue has overflowed. `read` can tell of that only once a later frame has come.
+  [[nodiscard]] bool has_untold_loss() const;
   // False if the interface cannot take it now. poll() does not say when it can, so try again later.
   [[nodiscard]] bool write(const can::Frame& frame);
 

@@ -74,6 +74,37 @@ TEST_F(Twins, SoItDoesAlthoughItThenReadsTheSparesFirstQuestion) {
   EXPECT_FALSE(spare.must_stop());
 }
 
+TEST_F(Twins, OneThatWakesToASignOfASpareOrToAGapAsksAndWaitsBeforeItSends) {
+  Identity spare = make(1, Identity::Stage::starting);
+  const std::array<std::optional<can::Frame>, 3> signs{send(spare), layout_.plan().life_sign(kTracker), {}};
+  for (const std::optional<can::Frame>& sign : signs) {
+    Identity first = make(2);
+    send(first);
+    first.on_look(now_);
+    first.on_look(now_ += 20ms);
+    sign ? first.hear(*sign, now_) : first.on_frames_lost();
+    while (first.poll(now_)) send(first);  // a full queue may drop the answer to these
+    first.on_none_waiting();
+    EXPECT_FALSE(first.lets_stack_send(now_ + 5ms));
+    EXPECT_TRUE(Identity::is_claim(layout_.plan(), send(first)));
+    EXPECT_FALSE(first.lets_stack_send(now_ + 4ms));
+    EXPECT_TRUE(first.lets_stack_send(now_ + 5ms));
+  }
+}
+
+TEST_F(Twins, OneThatWakesToNeitherSendsOnceItHasReadItsBacklog) {
+  Identity first = make(2);
+  send(first);
+  first.on_look(now_);
+  EXPECT_TRUE(first.lets_stack_send(now_ + 19ms));
+  EXPECT_FALSE(first.lets_stack_send(now_ += 20ms));
+  first.on_look(now_);
+  first.hear(layout_.plan().life_sign(0), now_);
+  EXPECT_FALSE(first.lets_stack_send(now_));
+  first.on_none_waiting();
+  EXPECT_TRUE(first.lets_stack_send(now_));
+}
+
 TEST_F(Twins, OneStaysAlthoughEachTellsTheOtherToStop) {
   Identity low = make(1);
   Identity high = make(2);

@@ -1,6 +1,5 @@
 """A node that is started again, with a folder of its own, as on a spare board."""
 
-import pytest
 from benches import ON_X86, VEHICLE, run_on_bench
 
 pytestmark = ON_X86
@@ -40,9 +39,7 @@ def test_one_that_was_paused_gives_way_to_the_spare_that_took_its_place(binary, 
         out / "gw.log"
     ).read_text()
     views = (out / "so-far").read_text()
-    assert views.endswith("fc-a, fc-b, fc-c, gw\n") and views.count(OUT) <= 1
-    if OUT in views:  # by the instant at which it wakes, so a strict mark would fail too
-        pytest.xfail("the known issue paused-twin-restarts-the-group")
+    assert views.endswith("fc-a, fc-b, fc-c, gw\n") and OUT not in views
 
 
 def test_of_two_that_start_together_one_stays(binary, tmp_path):
@@ -52,3 +49,13 @@ def test_of_two_that_start_together_one_stays(binary, tmp_path):
     assert (out / "both").read_text().count("another gw is running") == 1
     views = (out / "so-far").read_text()
     assert OUT not in views and views.endswith("fc-a, fc-b, fc-c, gw\n")
+
+
+def test_a_paused_one_gives_way_although_its_queue_overflowed_before_the_spare_started(binary, tmp_path):
+    script = """start $all; sleep 1; first=$(cat /tmp/gw); kill -STOP $first; sleep 1.5
+        dir=spare; start gw; sleep 0.5; kill -CONT $first; (sleep 1; kill -KILL $first) &
+        wait $first; echo $? >first.status; sleep 0.3; cp fc-a.log so-far; stop TERM $all"""
+    out = run_on_bench(binary, tmp_path, script, NO_SEGMENT)
+    views = (out / "so-far").read_text()
+    assert (out / "first.status").read_text() == "2\n"
+    assert views.endswith("fc-a, fc-b, fc-c, gw\n") and OUT not in views
