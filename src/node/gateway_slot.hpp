@@ -26,8 +26,10 @@ struct GatewaySlot {
   LossCount lost_as_member;   // as of its last delivery
   Position delivered_at = 0;  // the last reading
   Nanos lost_since = kNever;
-  Nanos gap_at = kLongAgo;  // its last report of one
-  int under_way = 0;        // its own readings that are neither delivered nor refused
+  Nanos gap_at = kLongAgo;   // its last report of one
+  int under_way = 0;         // its own readings that are neither delivered nor refused
+  can::Bytes submitted{};    // the last of those
+  bool has_refused = false;  // among its lost frames, so the other gateway still holds that one
   Serial next_serial = 0;
   Serial first_of_membership = 0;
   std::optional<SetPoint> set_point;

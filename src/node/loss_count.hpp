@@ -16,8 +16,16 @@ class LossCount {
  public:
   [[nodiscard]] std::uint32_t count() const { return std::min(count_, vehicle::SegmentReport::kMostCounted); }
   [[nodiscard]] std::uint32_t sum() const { return sum_; }
+  // The log has accounted for frames, and this one has yet to find which.
+  [[nodiscard]] bool is_unsettled() const { return accounted_ != 0; }
 
   void add(const can::Bytes& data) { add(1, hash_of(data)); }
+  // Those of a report of its own that was refused.
+  void add(std::uint32_t count, std::uint32_t sum) {
+    count_ += count;
+    sum_ += sum;
+    on_accounted(0);
+  }
   // Whose bytes it does not have.
   void add_unknown(std::uint32_t count) { add(count, count * kUnknown); }
   // The other gateway has passed on a frame that this one does not hold.
@@ -42,11 +50,6 @@ class LossCount {
 
   static std::uint32_t hash_of(const can::Bytes& data) {
     return static_cast<std::uint32_t>(protocol::core::hash(kUnknown, std::bit_cast<std::uint64_t>(data))) | 1;
-  }
-  void add(std::uint32_t count, std::uint32_t sum) {
-    count_ += count;
-    sum_ += sum;
-    on_accounted(0);
   }
 
   std::uint32_t count_ = 0;

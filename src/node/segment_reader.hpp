@@ -53,6 +53,8 @@ class SegmentReader {
  private:
   // By so much the stack lets a message come early, and so the one before it late.
   static constexpr int kLatenessBits = 100;
+  // Of the reports: it takes over within one, and may need two gaps to tell of all the refused frames.
+  static constexpr int kIntervalsForAnHeir = 4;
   static constexpr Nanos kLookAgain = std::chrono::milliseconds(1);  // at what no event tells it of
 
   // A reading of the other gateway's.
@@ -84,6 +86,7 @@ class SegmentReader {
   std::size_t unmatched_count_ = 0;
   std::optional<Audit> audit_;
   std::optional<std::uint16_t> asked_;  // the lane for which the standby has asked to be the reader
+  std::optional<std::uint16_t> told_;   // that of the other's last gap, until its frames have come
   Nanos joined_at_ = kLongAgo;
   Nanos heard_at_ = kLongAgo;
   Basis basis_ = Basis::log;
@@ -162,6 +165,7 @@ inline void SegmentReader::on_report(Position position, const SegmentReport& rep
   GatewaySlot& slot = slots_[report.lane];
   const bool by_standby = own != reads_;
   if (report.kind == gap && !own) slot.readings.lost.on_accounted(report.sum);
+  if (report.kind == gap && !own && report.count != 0) told_ = report.lane;
   if (report.kind == ask && by_standby && (basis_ != Basis::log || slot.delivered_at <= report.through))
     asked_ = report.lane;
   if (report.kind == audit && by_standby) {
@@ -192,6 +196,8 @@ inline void SegmentReader::match_deliveries(Nanos now) {
 
 inline void SegmentReader::on_caught_up(Nanos now) {
   match_deliveries(now);
+  if (const auto lane = std::exchange(told_, std::nullopt))
+    slots_[*lane].readings.drop_those_told(now - vehicle_.bound.removal / 2);
   for (GatewaySlot& slot : slots_) {
     if (reads_) slot.readings.take_over();
   }
@@ -227,7 +233,9 @@ inline Wish SegmentReader::wish_for(std::uint16_t lane, const Standing& standing
           std::min(ask_at, audit_at)};
 }
 
-// The standby lets the reader go first, whose report may account for the same frames.
+// The standby lets the reader go first, whose report may account for the same frames. A refused frame is lost
+// only if the other gateway cannot pass it on either, so that one first gets the time to take over and to
+// try.
 inline Wish SegmentReader::gap_of(std::uint16_t lane, const Standing& standing) const {
   const GatewaySlot& slot = slots_[lane];
   const LossCount& lost = slot.readings.lost;
@@ -236,6 +244,8 @@ inline Wish SegmentReader::gap_of(std::uint16_t lane, const Standing& standing) 
   Nanos from = std::max(slot.lost_since, slot.gap_at + interval);
   if (!reads_)
     from = std::max({from, slot.lost_since + interval / 2, slot.readings.thinned_at() + 2 * interval});
+  if (slot.has_refused && standing.paired)
+    from = std::max(from, slot.lost_since + (reads_ ? interval / 2 : kIntervalsForAnHeir * interval));
   return {{.kind = SegmentReport::Kind::gap, .lane = lane, .count = lost.count(), .sum = lost.sum()},
           standing.going ? slot.lost_since : from};
 }
@@ -250,15 +260,16 @@ inline void SegmentReader::on_submitted(const SegmentReport& report, Nanos now) 
 
 inline void SegmentReader::on_refused(const SegmentReport& report) {
   if (report.kind != SegmentReport::Kind::gap) return;
-  slots_[report.lane].readings.lost.add_unknown(report.count);
-  slots_[report.lane].lost_as_member.add_unknown(report.count);
+  slots_[report.lane].readings.lost.add(report.count, report.sum);
+  slots_[report.lane].lost_as_member.add(report.count, report.sum);
 }
 
 inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   GatewaySlot& slot = slots_[lane];
   if (static_cast<std::int32_t>(n - slot.first_of_membership) < 0 || slot.under_way == 0) return;
   --slot.under_way;
-  slot.readings.lost.add_unknown(1);
+  n + 1 == slot.next_serial ? slot.readings.lost.add(slot.submitted) : slot.readings.lost.add_unknown(1);
+  slot.has_refused = true;
 }
 
 // Of one stream, since the last frame that it has heard of any: at the declared pace, or back to back if the
@@ -331,14 +342,16 @@ inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
       readings.fit_until(standing.last_call, now);
       const bool is_last = now >= standing.last_call && readings.count_before(standing.last_call) != 0;
       if (is_last || (!standing.holds_back && readings.due() <= now)) {
-        const can::Bytes data = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
+        slot.submitted = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
         const StreamId own = segment_.gateways[0] == host.self() ? stream : stream - 1;
-        slot.next_serial = host.submit(own, std::span(data).first(vehicle_.streams[stream].bytes)) + 1;
+        slot.next_serial =
+            host.submit(own, std::span(slot.submitted).first(vehicle_.streams[stream].bytes)) + 1;
         ++slot.under_way;
       }
       next = std::min(next, std::max(readings.due(), standing.holds_back ? now + kLookAgain : kLongAgo));
     }
     slot.lost_since = readings.lost.count() == 0 ? kNever : std::min(slot.lost_since, now);
+    slot.has_refused &= readings.lost.count() != 0;
   }
   return next;
 }

@@ -63,6 +63,7 @@ class Gateways {
     std::optional<can::Bytes> last_lost{};
     std::array<Nanos, 2> submitted_at{kLongAgo, kLongAgo};  // by station
     Nanos turn = kLongAgo;                                  // of the newest frame, at one in each min_gap
+    std::array<Nanos, 2> least_turn{kLongAgo, kLongAgo};    // of the last reading, if it was that station's
     Nanos too_fast_at = kLongAgo;
     Nanos no_room_at = kLongAgo;  // too fast for a gateway to catch up
     Nanos delivered_at = kLongAgo;
@@ -72,7 +73,7 @@ class Gateways {
     bool overflowed = false;
 
     KESTREL_SAVED(pending, passed, skipped, gaps, last_lost, submitted_at, turn, too_fast_at, no_room_at,
-                  delivered_at, emptied_at, prompt_at, countable, overflowed);
+                  delivered_at, emptied_at, prompt_at, countable, overflowed, least_turn);
   };
   // A command without a fate.
   struct Command {
@@ -193,6 +194,8 @@ class Gateways {
   // In gateways_readings.cpp.
   void hear_reading(Segment& segment, const vehicle::Mapping& mapping, const record::SegmentLine& line);
   void check_pace(Segment& segment, NodeId station, const record::Event& submit);
+  std::deque<Frame>::iterator frame_of(Segment& segment, StreamId stream, NodeId station,
+                                       const can::Bytes& data);
   void take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest);
   [[nodiscard]] bool has_twin(const Readings& readings, StreamId stream, const Frame& frame) const;
   void take_gap(Segment& segment, StreamId stream, std::uint32_t count, Nanos at);

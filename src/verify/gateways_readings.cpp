@@ -94,7 +94,28 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
                     stream.name));
 }
 
-// The oldest frame with its bytes stands for it.
+// The oldest pending frame with those bytes that the gateway can have kept. Its readings have *turns* at
+// least min_gap apart, and it keeps only the last frame before each. A babble may hold the same bytes many
+// times.
+std::deque<Gateways::Frame>::iterator Gateways::frame_of(Segment& segment, StreamId stream, NodeId station,
+                                                         const can::Bytes& data) {
+  Readings& readings = segment.readings[stream];
+  std::deque<Frame>& pending = readings.pending;
+  const Nanos gap = gap_of(context_->vehicle.streams[stream]);
+  const Nanos last_turn = std::exchange(readings.least_turn, {kLongAgo, kLongAgo}).at(station);
+  const bool has_kept_turns = is_calm(segment, last_turn) && segment.crashed_at < last_turn;
+  const Nanos turn = has_kept_turns ? last_turn + gap - (slack(gap) - slack({})) : kLongAgo;
+  const auto oldest = std::ranges::find(pending, data, &Frame::data);
+  auto frame = oldest;
+  for (; frame != pending.end(); frame = std::ranges::find(frame + 1, pending.end(), data, &Frame::data)) {
+    const auto next = frame + 1;
+    if (next == pending.end() || !contains(next->heard_by, station) || next->at + slack({}) >= turn) break;
+  }
+  if (frame == pending.end()) return oldest;
+  readings.least_turn.at(station) = std::max(frame->at, turn);
+  return frame;
+}
+
 void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest) {
   const vehicle::Vehicle& vehicle = context_->vehicle;
   const StreamId stream = vehicle.original(entry.stream);
@@ -113,10 +134,11 @@ void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry,
           fmt::format("{} passed on a reading of {} {}", context_->name(sender), vehicle.streams[stream].name,
                       why));
   };
-  const auto was_heard = [&, station = plan_of(segment).station_of(sender).value()](const Frame& one) {
+  const NodeId station = plan_of(segment).station_of(sender).value();
+  const auto was_heard = [&](const Frame& one) {
     return one.data == entry.data && contains(one.heard_by, station);
   };
-  const auto frame = std::ranges::find(readings.pending, entry.data, &Frame::data);
+  const auto frame = frame_of(segment, stream, station, entry.data);
   if (std::ranges::none_of(readings.pending, was_heard) && std::ranges::none_of(readings.passed, was_heard) &&
       std::ranges::none_of(readings.skipped, was_heard)) {
     fail("reading-not-heard", "that it had not heard");

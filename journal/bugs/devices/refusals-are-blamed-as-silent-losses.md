@@ -9,7 +9,9 @@ A campaign found the like for a leaving gateway, which holds a reading back whil
 
 **Fix.** After a refusal of a reading or a report, readings may be held or lost. During a leave they may be held. An untold loss is still a breach.
 
-**Open.** That run lost 227 readings and told of 438, since a refused reading is counted without its bytes, and the other gateway counts it too. The first fix excused that as well. A second reader refused it, so `gap-not-due` still fails there.
+**The gaps were doubled too.** That run lost 227 readings and told of 438, since a refused reading was counted without its bytes, and the other gateway counted it again. The first fix excused that as well, and a second reader refused it.
 We tried putting a refused reading back in its lane, so that both gateways would give up the same frames with their bytes (`experiments/gateway-put-back.patch`). That delivered 528 readings for 773, since the reader never yielded to the gateway that had room, and it still told of 916 for 472.
+Now one gateway answers for each frame. A refused reading is counted with its bytes, so the other gateway's delivery or gap takes it off. Its gap waits half a report interval, in which the other can take over.
+A standby gives up the overdue frames whose hashes add up to the reader's gaps.
 
-**Test.** `test_readings_that_are_refused_are_not_called_silent_losses`.
+**Tests.** `test_readings_that_are_refused_are_not_called_silent_losses`, `test_readings_that_are_refused_are_counted_once`.

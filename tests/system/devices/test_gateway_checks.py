@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, delivered, fates, fault, frames, scenario
+from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, delivered, fates, fault, frames, in_gaps, scenario
 
 KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
 
@@ -306,7 +306,28 @@ def test_readings_that_are_refused_are_not_called_silent_losses(fly, checks_fail
     faults = [f'kind = "sync_fail", node = "{node}", at_ms = 100, for_ms = 3500' for node in ("fc-a", "fc-b")]
     history = fly(SPEED + "period_ms = 5", *faults, duration_s=5, judged=False)
     assert len(delivered(history, "speed")) < len(frames(history, "181"))
-    assert checks_failed_by(history) - {"gap-not-due"} == {"refused"}
+    assert checks_failed_by(history) == {"refused"}
+
+
+@pytest.mark.parametrize("period_ms, for_ms", [(5, 1500), (5, 3500), (2, 2000), (7, 5000)])
+def test_readings_that_are_refused_are_counted_once(fly, period_ms, for_ms):
+    """After 1.3 s at 5 ms the reader's queue is full, and the standby has room for as long again."""
+    faults = [fault("sync_fail", node, 100, for_ms=for_ms) for node in ("fc-a", "fc-b")]
+    history = fly(f"{SPEED}period_ms = {period_ms}", *faults, duration_s=1.5 + for_ms / 1000, judged=False)
+    assert any(line["ev"] == "refuse" for line in history)
+    assert in_gaps(history) == len(frames(history, "181")) - len(delivered(history, "speed"))
+
+
+@pytest.mark.parametrize("for_ms", [134, 1000])
+def test_readings_after_a_babble_are_not_taken_for_its_equal_frames(fly, checks_failed_by, for_ms):
+    counted = 'period_ms = 40, counter = "n", signals = [{name = "n", start_bit = 0, bits = 8}]'
+    babble = fault("babble", "wheel", 100, for_ms=for_ms) + ", own_frames = true"
+    history = fly(SPEED.replace("bytes = 8", "bytes = 1") + counted, babble, duration_s=4)
+    # One that is really lost is still missed, although the babble had its bytes.
+    last = frames(history, "181")[-30]
+    history.append(last | {"t": last["t"] + 20_000, "frame": "181#%02X" % (int(last["data"], 16) ^ 128)})
+    del history[-1]["data"]
+    assert checks_failed_by(history) == {"reading-lost"}
 
 
 def test_the_checker_catches_a_drop_though_the_standby_could_write(fly, checks_failed_by):

@@ -1,0 +1,12 @@
+# wrapped-counter-is-blamed
+
+**Found by** a tester (a model that did not write the code), with a device that babbled frames of one byte, all of it a counter.
+
+**How it showed.** The checker called every later frame lost and untold, although each was delivered.
+
+**Cause.** A reading stood for the oldest frame with its bytes. A babble has each value many times, so the match fell behind by whole laps of the counter, and never caught up.
+
+**Fix.** A gateway keeps only the last frame before each turn, and its turns are at least `min_gap_ms` apart. So the checker keeps the earliest turn that the last reading can have had, and passes over equal frames that were replaced before the next.
+After a fault of a gateway it begins again from the oldest. We did not take the newest equal frame, which would call a backlog's readings repeated.
+
+**Test.** `test_readings_after_a_babble_are_not_taken_for_its_equal_frames`.
