@@ -57,6 +57,19 @@ TEST_F(Replay, IsFinalWithoutAnEntryThatEveryDiskLacks) {
   EXPECT_THAT(answer.positions, ElementsAre(0, end - 1));
 }
 
+TEST_F(Replay, IsFinalThoughAnEarlierSurveyWasGivenUp) {
+  begin_era();
+  const Position first = end;
+  order(kMode);
+  begin_era();
+  // Nobody answers this one, which begins lower than any that follows.
+  for (NodeId id = 0; id < kSensor; ++id) node(id).closer.on_ask({Query::inventory, 0, 0});
+  run(200ms);
+  const Answer answer = fetch(Query::entries, {first, end});
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(first, end - 1));
+}
+
 TEST_F(Replay, IsProvisionalWhileAnEntryIsOnOneDisk) {
   const Position last = end_an_era(true);
   bring_back(0, media[0]);

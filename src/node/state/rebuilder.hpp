@@ -30,12 +30,17 @@ class Rebuilder {
   };
 
   Rebuilder(Keeper& keeper, protocol::Store* disk, std::span<std::uint8_t> room)
-      : keeper_(keeper), state_(keeper.state()), disk_(disk), gathered_(room) {}
+      : keeper_(keeper),
+        state_(keeper.state()),
+        disk_(disk),
+        gathered_(room),
+        was_blank_(disk != nullptr && disk->blank()) {}
 
   // The state or the image is about to be used for something else.
   void abandon() {
     phase_ = Phase::idle;
     asked_.reset();
+    was_blank_ = false;
   }
   void on_receipt(Position position, Receipt receipt) {
     if (receipt.checkpoint <= std::max(lost_, newest_)) return;
@@ -111,6 +116,7 @@ class Rebuilder {
   const vehicle::State& state_;
   protocol::Store* disk_;
   Backlog gathered_;  // the inputs that it has read, and not yet applied
+  bool was_blank_;    // its disk, at the start. That counts only until the first checkpoint.
   Phase phase_ = Phase::idle;
   Position next_ = 0;    // it has read all before this
   Position newest_ = 0;  // the checkpoint of any receipt, or 0
@@ -165,7 +171,8 @@ inline Nanos Rebuilder::work(const Outlook& outlook) {
   if (outlook.now < retry_at_) return retry_at_;
   // A far replay is as long as all that has followed the checkpoint, and there may be a newer one.
   is_far_ &= own_hole_end(next_) == next_;
-  if (defers && is_far_) return defer(outlook);
+  // A new disk is still being refilled, so it may have any number of gaps before the end.
+  if (defers && (is_far_ || (was_blank_ && newest_ != 0))) return defer(outlook);
   const bool must_look = (is_far_ && looked_at_ < computers_since_) ||
                          (is_out_of_patience(outlook) && looked_at_ < blocked_since_);
   wish_ = (replays_ >= kReplaysBetweenLooks && !defers) || must_look ? Fetch{} : Fetch{next_window(end)};
