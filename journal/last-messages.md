@@ -40,7 +40,7 @@ An inventory tells it, so `fetch_latest` passes over a disk that is still waitin
 | Then the lowest such position is enough to choose by. | After a restart without one computer, a hole that cannot be closed gives all disks the same, and the first won even if it was blank. That happened in 2 of 60 runs, as it does without a limit. | A tie goes to the disk that lacks least of what the others hold. |
 | The disk whose last gap ends soonest lacks least. | An outside check had two old disks, and a third that had just rebooted. An old one answered, provisionally, with values that had been replaced twice. | While even the fullest lacks what another holds, `fetch_latest` surveys again, up to 32 times. Merging all disks' answers would need a position for each stream on every sensor. |
 | The stream is a good seed for the digest. | `hash(s, s + 1)` is 0. A unit test had both streams at just those positions. | The plan's fingerprint is the seed. |
-| `fetch_latest` of a stream with no message should stay provisional, since an earlier version may have dropped one. | Every vehicle with a replica that has never been the author has such a stream, so no answer was ever final. | It is final. No later answer could differ. |
+| `fetch_latest` of a stream with no message should stay provisional, since an earlier version may have dropped one. | Every vehicle with a replica that has never been the author has such a stream, so no answer was ever final. | It is final, unless the record shows [an earlier version's limit](bugs/durability/old-limit-is-answered-as-final.md). |
 
 ## Judging it
 

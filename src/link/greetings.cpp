@@ -79,6 +79,7 @@ std::string encode(const Welcome& welcome) {
                       {"protocol", setup->protocol},
                       {"seed", setup->seed},
                       {"age_ns", setup->age.count()},
+                      {"old_limit", setup->old_limit},
                       {"payload", vehicle::kPayloadNames[static_cast<std::size_t>(setup->payload)]}};
   }
   return dump(value);
@@ -94,6 +95,7 @@ Welcome decode_welcome(Message message) {
                                 setup.at("protocol"), setup.at("seed"),
                                 value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames)};
     welcome.setup->age = Nanos{setup.value("age_ns", std::int64_t{0})};
+    welcome.setup->old_limit = setup.value("old_limit", record::Position{0});
     return welcome;
   });
 }

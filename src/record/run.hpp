@@ -78,6 +78,7 @@ struct RunInfo {
   NodeSet remote_disks = 0;                        // the computers whose disks are on other machines
   std::vector<ProgramFailure> program_failures{};  // of this part so far, in case it never gets to its end
   Nanos age{};                                     // see vehicle::Scenario
+  std::uint64_t old_limit = 0;                     // see node::OldLimit
 };
 
 // What one start or resume of a run added to its record.

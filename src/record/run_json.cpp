@@ -65,6 +65,7 @@ std::string to_json(const RunInfo& info) {
               {"lineage", info.lineage},
               {"remote_disks", info.remote_disks},
               {"age_ns", info.age.count()},
+              {"old_limit", info.old_limit},
               {"program_failures", rows_of(info.program_failures)}}
       .dump(-1, ' ', false, json::error_handler_t::replace);  // a path need not be UTF-8
 }
@@ -110,6 +111,7 @@ RunInfo parse_run_info(std::string_view text) {
   info.remote_disks = fields.value("remote_disks", NodeSet{0}) & info.vehicle.computers();
   info.program_failures = failures_in(fields);
   info.age = Nanos{fields.value("age_ns", std::int64_t{0})};
+  info.old_limit = fields.value("old_limit", std::uint64_t{0});
   last = {std::string(text), std::move(vehicle_text), info};
   return info;
 }

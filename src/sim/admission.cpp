@@ -113,6 +113,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     admission.log_from = std::max(admission.log_from, reach.retained_from);
     if (kinship == store::Kinship::own) marked.emplace_back(disk, reach);
   });
+  admission.old_limit = reader.parts().back().is_before("0.8.0") ? admission.log_from : info.old_limit;
   // Copies that were gathered show a record's age even if their machines come late.
   for_each_node(admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);

@@ -39,6 +39,7 @@ struct Admission {
   vehicle::Vehicle earlier{};         // likewise
   std::chrono::seconds disks_date{};  // the latest in the run's folder
   record::Position log_from = 0;      // where a retention limit has cut the log there
+  record::Position old_limit = 0;     // see node::OldLimit
 };
 
 // They differ at most in their programs.

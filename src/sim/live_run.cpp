@@ -86,7 +86,7 @@ bool checks_invariants(const RunOptions& options) {
 }
 
 int run(const Job& job, const RunOptions& options) {
-  const node::Setup setup = job.setup();
+  node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deployment_for(setup, options);
   store::take_back_moves(options.folder, "run");
   std::optional<store::Claim> claim;
@@ -98,6 +98,7 @@ int run(const Job& job, const RunOptions& options) {
   std::optional<link::Acceptor> acceptor;
   if (lock) acceptor.emplace(options.folder);
   const Admission admission = admit(job, options);
+  setup.old_limit = admission.old_limit;
   claim.emplace(options.folder, "run");
   if (!lock) lock = store::lock_folder(options.folder, "run");
   if (!acceptor) acceptor.emplace(options.folder);

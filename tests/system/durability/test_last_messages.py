@@ -4,6 +4,7 @@ import json
 import shutil
 import struct
 import sys
+from pathlib import Path
 
 import pytest
 from runs import json_lines
@@ -125,3 +126,28 @@ def test_a_new_disk_gets_many_last_messages_in_time(kestrel, tmp_path, link, mos
     log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
     assert {line.get("stream") for line in log} >= {one["name"] for one in once}
     assert next(line["pos"] for line in log if line.get("stream") == "hot") > 4000
+
+
+def test_an_answer_is_provisional_if_0_7_0_may_have_dropped_a_last_message(kestrel, environment, tmp_path):
+    stored = shutil.copytree(Path(__file__).with_name("old_limit"), tmp_path / "stored")
+    answer, program, vehicle = stored / "answer.json", stored / "panel.py", stored / "vehicle.toml"
+    vehicle.write_text(
+        vehicle.read_text().replace('{name = "panel"', '{program = ["./panel.py"], name = "panel"')
+    )
+
+    def resume(call):
+        program.write_text(PANEL.format(python=sys.executable, call=call, answer=answer, ask_ms=300))
+        program.chmod(0o755)
+        options = "--resume", "--duration", 2, "--out", "run"
+        kestrel("run", "vehicle.toml", *options, cwd=stored, env=environment)
+        return json.loads(answer.read_text())
+
+    for _ in range(2):
+        given = resume("fetch_latest()")
+        assert len(given["entries"]) == 1 and given["provisional"] == 0
+    # Once it is sent again, no older message matters.
+    resume("submit('limit', b'3') >= 0 and self.node.fetch_latest()")
+    (stored / "swap.toml").write_text(f"duration_s = 2\nfault = [{crash('a', 1500, 10, 'empty')}]")
+    kestrel("run", "vehicle.toml", "swap.toml", "--resume", "--out", "run", cwd=stored, env=environment)
+    given = resume("fetch_latest()")
+    assert b"3".hex() in [data for _, data in given["entries"]] and given["provisional"] is None
