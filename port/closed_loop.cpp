@@ -4,6 +4,7 @@
 
 #include "../examples/closed_loop/computer.hpp"
 #include "firmware/runner.hpp"
+#include "node/state/replicas.hpp"
 #include "plan.hpp"
 #include "protocol/core/computer.hpp"
 #include "tape_ports.hpp"
@@ -20,6 +21,7 @@ constinit Call* next_call = nullptr;  // the tape ends with another power_on
 constinit std::byte* notes = nullptr;
 constinit NodeId node_id = 0;
 alignas(8) constinit std::array<std::byte, 96 * 1024> memory{};
+constinit std::array<std::uint8_t, node::Replica::memory_for(plan::kVehicle, plan::kStates[0])> state_room{};
 
 constexpr Nanos kRounding{100};
 
@@ -94,6 +96,16 @@ class Computer final : public Witnessed<closed_loop::Computer> {
   }
 };
 
+void run_computer() {
+  Computer computer;
+  // A real computer gives its disk. The tape has only what the stack has read, and no state is rebuilt on it.
+  node::Replica replica(plan::kVehicle, plan::kStates[0], nullptr, state_room);
+  replica.attach(computer);
+  const std::array replicas{&replica};
+  node::Replicas front(replicas, computer);
+  kestrel::run(front);
+}
+
 }  // namespace
 
 // Returns how many bytes of notes it has written.
@@ -101,7 +113,7 @@ extern "C" std::size_t play_tape(void* /*unused*/, Call* tape, std::byte* into, 
   next_call = tape;
   notes = into;
   node_id = self;
-  if (setjmp(tape_ends) == 0) kestrel::run<Computer>();
+  if (setjmp(tape_ends) == 0) run_computer();
   return notes - into;
 }
 

@@ -56,13 +56,16 @@ def record(recorder: Path) -> tuple[bytes, list[bytes]]:
     last_ns = next(now_ns for step, now_ns, _ in reversed(lines) if step.endswith("submit"))
     while lines[-1][1] != last_ns:
         lines.pop()
-    for step, now_ns, data in lines:
+    for step, now_ns, text in lines:
+        data = bytes.fromhex(text)
+        if step.endswith("submit"):  # a long message's bytes follow, and the call's last byte counts them
+            data = data[: len(data) - 8 * data[CALL_BYTES - 1]]
         if step == "note":
-            calls.append(bytes.fromhex(data))
+            calls.append(data)
         elif step.endswith(("submit", "act")) and now_ns == input_ns:
-            inputs[-1] = inputs[-1][:-ANSWER_BYTES] + bytes.fromhex(data)[CALL_BYTES:]
+            inputs[-1] = inputs[-1][:-ANSWER_BYTES] + data[CALL_BYTES:]
         else:
-            inputs.append(bytes.fromhex(data))
+            inputs.append(data)
             input_ns = now_ns
     return b"".join(inputs), calls
 

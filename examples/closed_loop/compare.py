@@ -4,7 +4,6 @@
 import argparse
 import csv
 import struct
-import sys
 import tempfile
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -35,14 +34,12 @@ class Flight:
 
 
 def fly(protocol: str, out: Path) -> Flight:
-    with kestrel.Simulation(
-        HERE / "vehicle.toml", HERE / "faults.toml", out=out, protocol=protocol
-    ) as vehicle:
-        try:
-            run = vehicle.wait()
-        except kestrel.ProgramFailed as failed:  # the computers' own check sees their states part
-            print(f"{TITLES[protocol]}: {failed}", file=sys.stderr)
-            run = failed.run
+    # Plain CAN cannot carry a checkpoint. No computer fails here, so none needs one.
+    text = (HERE / "vehicle.toml").read_text()
+    file = out.with_name("vehicle.toml")
+    file.write_text(text if protocol == "kestrel" else text.partition("[[state]]")[0])
+    with kestrel.Simulation(file, HERE / "faults.toml", out=out, protocol=protocol) as vehicle:
+        run = vehicle.wait()
     with (out / "logs/plant.csv").open() as log:
         flight = Flight({float(row["time_s"]): float(row["angle"]) for row in csv.DictReader(log)})
     for line in run.history():

@@ -12,6 +12,7 @@ using kestrel::node::Host;
 using kestrel::node::Position;
 
 inline constexpr auto kCycle = 5ms;
+inline constexpr int kCyclesPerState = 4;
 inline constexpr double kTarget = 0.1;
 inline constexpr double kSampleUnit = 1e-4;
 
@@ -22,9 +23,6 @@ struct Sample {  // from each IMU, in each cycle
 };
 struct Torque {  // from each computer as a command, and from each thruster as what it delivers
   float newton_metres;
-};
-struct Ask {  // from a computer that needs a handover
-  std::uint16_t cycle;
 };
 struct State {  // from each computer, as of the end of a cycle
   std::uint16_t cycle;
@@ -39,9 +37,13 @@ Message read(const Entry& entry) {
   return message;
 }
 
-// What every node of the example needs: its streams by their last name, and a steady timer.
-class Program : public kestrel::node::Application {
+// What every node of the example needs: its streams by their last name, and a steady timer. `Base` is an
+// Application, with or without a replicated state.
+template <class Base>
+class Cyclic : public Base {
  public:
+  using Base::Base;
+
   [[nodiscard]] bool reacts() const override { return false; }  // it submits only from that timer
 
   void on_start(Host& host) override {
@@ -88,5 +90,6 @@ class Program : public kestrel::node::Application {
   Host* host_ = nullptr;
   bool member_ = false;
 };
+using Program = Cyclic<kestrel::node::Application>;
 
 }  // namespace closed_loop

@@ -59,7 +59,7 @@ class Wheel final : public Program {
 // forgotten.
 class Radio final : public Program {
   Nanos begin() override {
-    checkpoints_ = {host().stream("CheckpointA")};
+    statuses_ = {host().stream("StatusA")};
     return 2ms;
   }
   void tick(std::uint16_t cycle) override {
@@ -77,13 +77,13 @@ class Radio final : public Program {
     accepted_ = {position, numbers_.at(serial)};
   }
   void on_deliver(Position, const Entry& entry) override {
-    if (!checkpoints_.has(entry.stream) || !accepted_) return;
-    const auto checkpoint = payload_of<Checkpoint>(entry);
-    host().check(checkpoint.next <= accepted_->first || checkpoint.state.last_command >= accepted_->second,
+    if (!statuses_.has(entry.stream) || !accepted_) return;
+    const auto status = payload_of<Status>(entry);
+    host().check(status.next <= accepted_->first || status.last_command >= accepted_->second,
                  "an accepted command was forgotten");
   }
 
-  Triple checkpoints_;
+  Triple statuses_;
   std::int16_t target_ = 0;
   bool has_armed_ = false;
   std::map<kestrel::node::Serial, std::uint16_t> numbers_;

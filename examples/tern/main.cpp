@@ -7,13 +7,13 @@
 int main(int argc, char** argv) {
   const std::string_view role = argc > 1 ? argv[1] : "";
   if (role == "obc") {
-    tern::Computer computer(argc > 2 ? argv[2] : "");
-    return kestrel::run(computer);
+    tern::planted.bug = argc > 2 ? argv[2] : "";
+    return kestrel::run<tern::Computer>();
   }
   if (role == "sensor") return kestrel::run<tern::Sensor>();
   if (role == "wheel") return kestrel::run<tern::Wheel>();
   if (role == "radio") return kestrel::run<tern::Radio>();
   if (role == "body") return kestrel::run<tern::Body>();
-  std::fputs("usage: tern obc [view|rejoin|cold] | sensor | wheel | radio | body\n", stderr);
+  std::fputs("usage: tern obc [view|rejoin] | sensor | wheel | radio | body\n", stderr);
   return 2;
 }

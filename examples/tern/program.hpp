@@ -35,23 +35,12 @@ struct Command {
   std::uint16_t spare = 0;
 };
 
-// What the computers replicate. It depends on nothing but the agreed order.
-struct State {
-  std::array<std::int16_t, 3> integrals;
-  std::int16_t target;
-  std::int16_t armed_target;
+// From a computer that is in step.
+struct Status {
+  Position next;  // its state has every input before this
   std::uint16_t last_command;
-  std::uint16_t cycle;
-  std::uint8_t armed;
-  std::uint8_t primary;
-  std::uint32_t archived;  // housekeeping messages
-  std::uint32_t archive_sum;
-};
-
-struct Checkpoint {
-  Position next;  // the first that is not in the state
-  State state;
-  std::array<std::uint8_t, 32> spare{};
+  std::int16_t target;
+  std::uint32_t spare = 0;
 };
 
 template <class Payload>
@@ -74,8 +63,12 @@ struct Triple {
   [[nodiscard]] bool has(StreamId stream) const { return stream >= first && stream < first + 3; }
 };
 
-class Program : public kestrel::node::Application {
+// `Base` is an Application, with or without a replicated state.
+template <class Base>
+class Cyclic : public Base {
  public:
+  using Base::Base;
+
   void on_start(kestrel::node::Host& host) final {
     host_ = &host;
     name_ = host.vehicle().nodes[host.self()].name;
@@ -110,5 +103,6 @@ class Program : public kestrel::node::Application {
   std::string name_;
   Nanos offset_{};
 };
+using Program = Cyclic<kestrel::node::Application>;
 
 }  // namespace tern
