@@ -23,7 +23,7 @@ For 400 s of `six-nodes`, in seven volumes, `check` took 4.0 s on one core and 2
 ## The disks
 
 The log is cut into slices of 262,144 entries. Each thread opens the disks for itself and merges a slice, and the checker takes the slices in order, so it needs no change.
-Opening and the segments at a slice's edges are read twice, which nearly doubles the processor time of a log of a few minutes. A fleet's vehicles read on one thread each, since they all end at once.
+Opening and the segments at a slice's edges are read twice, which nearly doubles the processor time of a log of a few minutes. A run's own verdict reads on one thread. On three, 400 s of `six-nodes` peaked at 66 MB where 0.7.0 had 27, since each thread holds a slice of 8 MB.
 
 ## A resume
 
