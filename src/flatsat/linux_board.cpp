@@ -52,6 +52,8 @@ firmware::Input LinuxBoard::wait(Nanos until) {
     if (next_) {
       // Likewise a timer, since a node that sends frame after frame always has an echo to read.
       if (until != kLongAgo && until < next_->at + jitter_ && now < next_->at + reaction_) return {now};
+      if (link_has_turn(now, until)) return {now};
+      link_had_turn_ = false;
       const can::Event event = *next_;
       next_.reset();
       note_trouble(event, now);
@@ -78,6 +80,14 @@ firmware::Input LinuxBoard::wait(Nanos until) {
     busy_ = false;
     stops = sleep(now, until);
   }
+}
+
+// One datagram goes before each echo. Otherwise a computer that refills a disk over vcan would never hear
+// that the link has taken that over.
+bool LinuxBoard::link_has_turn(Nanos now, Nanos until) {
+  const bool is_fresh_echo = next_ && next_->kind == can::EventKind::sent && now < next_->at + reaction_;
+  return link_ != nullptr && is_fresh_echo && now < until && !std::exchange(link_had_turn_, true) &&
+         link_->look(disk_.own.run());
 }
 
 // It wakes well within the shortest pause, or it could not tell when one began.

@@ -44,6 +44,7 @@ class LinuxBoard final : public firmware::LinkedBoard, can::Controllers {
   [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return {last_event_, false}; }
 
   Nanos read_clock(Nanos heard_at);
+  bool link_has_turn(Nanos now, Nanos until);
   void write();
   std::optional<can::Event> read();
   void note(const std::optional<record::Fault>& fault);
@@ -66,7 +67,8 @@ class LinuxBoard final : public firmware::LinkedBoard, can::Controllers {
   bool unwritten_ = false;  // the kernel has yet to take that
   bool busy_ = false;       // it has not slept, and so not looked for a signal
   std::optional<can::Event> next_;
-  LastingFault off_the_bus_;  // until the next event
+  bool link_had_turn_ = false;  // before that
+  LastingFault off_the_bus_;    // until the next event
   LastingFault disk_fails_;
   std::uint32_t told_losses_ = 0;
   Nanos last_event_ = kLongAgo;
