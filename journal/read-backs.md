@@ -53,7 +53,7 @@ A frame that follows its sender's veto is unchecked too, so the sweep after a me
 
 So the goal of none is missed. The 26 come from six disputes. The build before read-backs also delivers wrong bytes on an input from each.
 
-| dispute | probes | what happens | in `tests/open_bugs` |
+| dispute | probes | what happens | stored input |
 | --- | --- | --- | --- |
 | Usual 90069 | 21 | A computer reads the frame as one of its own, and gives it just after its objection. **It needs no second fault.** | `misread-as-a-computers-own` |
 | Kestrel9 90044 | 1 | After an outage of 10 ms the sender gives its log up at the first beat that differs, and sends no veto. | `sender-gives-up-after-an-outage` |
@@ -63,4 +63,4 @@ So the goal of none is missed. The 26 come from six disputes. The build before r
 | SlowSoftware 40051 | 1, of the first row | The majority is still out of step when the veto passes, and the sender never repeats it. | `veto-missed-after-a-split` |
 
 In the first, the computer has disowned the frame, but takes two vouches for assents while its denial still waits for the bus.
-[One line](../experiments/unfinished/no-calm-vouch-passes-a-denial.patch) stops the wrong delivery in 19 of the 21 probes. It came after the core had closed, and has had no other test.
+[A sender's say](a-senders-say.md) has the causes and cures of all these. Their inputs are now in `tests/cured_bugs`.

@@ -5,7 +5,6 @@ import json
 import xml.etree.ElementTree as xml
 
 import pytest
-from known import known_breach
 
 
 @pytest.fixture(scope="module")
@@ -94,21 +93,12 @@ def test_a_run_without_messages_tests_none_of_their_promises(kestrel, six, tmp_p
     kestrel("check", *files, "--min-judged", 0.5, status=1)
 
 
-@pytest.mark.known_failure(
-    "its failed attempts make urgent messages late",
-    "timeliness/deadline",
-    "timeliness/flagged-late",
-    "recovery/deadline",
-    "recovery/flagged-late",
-)
 def test_a_node_that_stays_bus_off_leaves_deadlines_judged(kestrel, inputs, failures_of, tmp_path):
     """Its attempts are omissions only until it is removed, and deadlines hold 500 ms later."""
     result = kestrel("run", *inputs("lander", "bus-off"), "--out", tmp_path, status=None)
     summary = summary_of(tmp_path)
     assert summary["share_within_bound"] > 0.98 and summary["share_judged"] > (2 - 0.5 - 0.04) / 2
-    failed = failures_of(result, tmp_path)
-    with known_breach():
-        assert not failed
+    assert not failures_of(result, tmp_path)
 
 
 def test_a_breach_after_a_restart_past_the_limit_names_it(kestrel, inputs, tmp_path):

@@ -20,18 +20,20 @@ REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "ti
 WRONG = "agreement/not-submitted"
 # The checks that show each bug, and those that may fail beside them.
 BUGS = {
+    "babbler-ignores-an-objection": ([WRONG], [*PUT_OUT, *HELD_UP]),
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
     "faults-on-a-nearly-full-bus": (LATE, []),
     "fd-plan-does-not-fit": (LATE, []),
     "lost-entry-stops-accepts": ([ACCEPT, "recovery/accept-time"], [*LATE, *PUT_OUT, *RESTART, REJOIN]),
-    "misread-as-a-computers-own": ([WRONG], PUT_OUT),
-    "misreading-carried-after-an-outage": ([WRONG], []),
+    "misread-as-a-computers-own": ([WRONG], [*PUT_OUT, "timeliness/refused"]),
+    "misreading-carried-after-an-outage": ([WRONG], ["membership/correct-excluded"]),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
     "removal-after-a-mended-cut": ([REMOVAL], []),
     "removal-behind-a-carry": ([REMOVAL], []),
     "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
+    "roll-call-outlasts-the-wait": ([WRONG], ["timeliness/deadline"]),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
     "sender-gives-up-after-an-outage": ([WRONG], []),
     "spares-stand-after-a-short-outage": (PUT_OUT, []),
@@ -44,7 +46,7 @@ BUGS = {
     "stock-refill-is-late": (["recovery/refill-time"], []),
     "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
-    "veto-missed-after-a-split": ([WRONG], HELD_UP),
+    "veto-missed-after-a-split": ([WRONG], [*HELD_UP, "membership/correct-excluded"]),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }

@@ -59,9 +59,11 @@ Stall::Timeouts Stall::once_heard(Timeouts timeouts, const Channel& channel, Sta
   return timeouts;
 }
 
-Stall::Timeouts Stall::timeouts(const Channel& channel, Stake stake) const {
+Stall::Timeouts Stall::timeouts(const Channel& channel, Stake stake, bool may_yet_veto) const {
   const Nanos stuck = stuck_at(channel);
-  return once_heard({stuck, stake == Stake::nothing ? doubted_at_ : after_last_call(stuck)}, channel, stake);
+  Nanos give_up = stake == Stake::nothing ? doubted_at_ : after_last_call(stuck);
+  if (may_yet_veto && give_up < stuck) give_up = stuck;
+  return once_heard({stuck, give_up}, channel, stake);
 }
 
 Stall::Timeouts Stall::timeouts(const Channel& channel, const Voter& voter) const {

@@ -74,8 +74,9 @@ class Stall : Planned {
     if (is_questioned(at)) on_call(at);
   }
 
-  // A computer without a vote has the first too.
-  [[nodiscard]] Timeouts timeouts(const Channel& channel, Stake stake) const;
+  // A computer without a vote has the first too. `may_yet_veto`: a doubt from an outage must then not cost it
+  // its log just as the others set out to confirm theirs.
+  [[nodiscard]] Timeouts timeouts(const Channel& channel, Stake stake, bool may_yet_veto = false) const;
   [[nodiscard]] Timeouts timeouts(const Channel& channel, const Voter& voter) const;
   [[nodiscard]] Timeouts timeouts(const Channel& channel, const Stander& stander) const;
 

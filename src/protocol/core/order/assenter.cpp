@@ -24,6 +24,7 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
     may_fill_ =
         chain_.vouchers_for(chain_.confirmed() + 1) != 0 || dispute_.is_in_round() ? kFillersInARound : 0;
   strays_ |= chain_.differing();
+  is_objected_ |= what.kind == Kind::objection;
   // So long an outage leaves a sender error-passive, and it may then rest through the others' frames.
   const Nanos before = line_.kept_before();
   heard_at_ = event.at;
@@ -50,7 +51,7 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
   if (proofs_ == 0 && length_ != 0 && !plan.is_prompt() && !plan.lacks(Ability::take_back) &&
       event.at - longest >=
           std::max(dispute_.waited().confirmed_at, read_backs_.heard_at()) + time_to_load(context_.plan))
-    length_ = std::max(length_, dispute_.awaited(read_backs_.checked()));
+    length_ = std::max(length_, dispute_.awaited(read_backs_.all_read()));
   // A stock adapter's timestamps show too little.
   const bool is_unbroken =
       !plan.is_prompt() && !plan.lacks(Ability::watch_line) && broken_at_ <= confirmed_at_;
@@ -61,6 +62,7 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
 [[gnu::noinline]] void Assenter::on_error(Nanos at) {
   broken_at_ = at;
   if (line_.nears_burst()) troubled_at_ = at;
+  if (is_objected_ && line_.burst_length() > 0) read_backs_.on_burst();
   if (troubled_at_ == at && context_.plan.is_prompt()) proofs_ = 0;
   if (troubled_at_ == at || !context_.plan.is_prompt()) allow(at, context_.timing.reaction);
 }
@@ -134,11 +136,13 @@ void Assenter::answer_idle_objection(bool trusted) {
   is_active_ = trusted && dispute_.holds() && !chain_.hopeless();
   const Length awaited = is_active_ ? dispute_.awaited() : 0;
   if (!is_active_) strays_ = 0;
+  is_objected_ &= dispute_.holds();
   if (!is_active_ || dispute_.awaited(length_) == 0) length_ = 0;
   // Where proofs take long, a later round does not make it start again.
   if (awaited > length_ && (length_ == 0 || is_own_proof())) begin();
-  read_backs_.read_back(may_carry ? chain_.length() : is_active_ ? dispute_.held() : 0);
-  const bool is_checked = length_ != 0 && read_backs_.checked() >= length_;
+  // Its assent may be for more than is disputed.
+  read_backs_.read_back(may_carry ? chain_.length() : is_active_ ? std::max(dispute_.held(), length_) : 0);
+  const bool is_checked = length_ != 0 && read_backs_.all_read() >= length_;
   const bool is_fair = context_.now >= fair_from_;
   // The frame after a majority begins before any veto is loaded, so the shortest of all is kept waiting. One
   // set of assents then serves the earlier rounds too.

@@ -39,7 +39,7 @@ class Assenter {
   void on_idle_objection() { answers_after_ = chain_.confirmed(); }
   // No sender is yet to check any of this log, or to have had the time to deny it.
   [[nodiscard]] bool is_read_back() const {
-    return read_backs_.checked() >= chain_.length() && context_.now >= denied_by();
+    return read_backs_.all_read() >= chain_.length() && context_.now >= denied_by();
   }
   // It need not be polled.
   [[nodiscard]] bool is_idle() const { return !is_active_ && answers_after_ == 0 && !dispute_.holds(); }
@@ -77,6 +77,7 @@ class Assenter {
   int proofs_ = 0;                // such arbitrations, won by a slow frame
   std::uint8_t fillers_ = 0;      // so far, so that no guardian takes one for a repeat
   std::uint8_t may_fill_ = 0;     // so many more times, unless a vouch or an objection passes
+  bool is_objected_ = false;      // or else only a jam has begun this dispute
   bool is_active_ = false;
 };
 

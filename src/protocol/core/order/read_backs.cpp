@@ -30,14 +30,15 @@ bool ReadBacks::awaits_check(Length length) const {
   return context_.plan.streams[stream].check_size != 0 && parts <= machine_.next(stream).part;
 }
 
-bool ReadBacks::is_unchecked(Length length) const {
-  return dispute_.is_open(length) && contains(vetoers_, chain_.sender_at(length)) &&
+bool ReadBacks::is_unchecked(Length length, Length unheard) const {
+  return dispute_.is_open(length) && (length <= unheard || contains(vetoers_, chain_.sender_at(length))) &&
          (length > last_checked_ || !checked_[length % Chain::kRoom]) && !awaits_check(length);
 }
 
-[[gnu::noinline]] Length ReadBacks::next_unchecked(Length after) const {
+[[gnu::noinline]] Length ReadBacks::next_unchecked(Length after, Length unheard) const {
+  if (vetoers_ == 0 && unheard <= chain_.cleared()) return 0;
   for (Length length = std::max(after, chain_.cleared()) + 1; length <= chain_.length(); ++length) {
-    if (is_unchecked(length)) return length;
+    if (is_unchecked(length, unheard)) return length;
   }
   return 0;
 }
@@ -68,7 +69,7 @@ bool ReadBacks::is_unchecked(Length length) const {
   const msg::ReadBack told = kReadBack.value(frame);
   Length length = end_of(told.stream, told.earlier, told.print);
   for (unsigned back = 0; back <= told.earlier && length > chain_.cleared(); ++back) {
-    if (is_unchecked(length)) {
+    if (is_unchecked(length, burst_at_)) {
       heard_from_ = may_pass_denial(at) ? std::min(heard_from_, length) : length;
       heard_at_ = at;
     }
@@ -88,8 +89,8 @@ bool ReadBacks::is_unchecked(Length length) const {
   StreamId taken = kNoStream;
   Length first = 0;
   for (int which = 0; which < kAtOnce; ++which) {
-    const Tag tag{Kind::life, kReadBack.size + 2 * which};
-    do first = vetoers_ != 0 ? next_unchecked(first) : 0;
+    const Tag tag = tag_of(which);
+    do first = next_unchecked(first, burst_at_);
     while (first != 0 && chain_.stream_at(first) == taken);
     if (first == 0 || first > until) {
       transmitter_.cancel(tag);
@@ -100,7 +101,7 @@ bool ReadBacks::is_unchecked(Length length) const {
     Length last = first;
     unsigned earlier = 0;
     for (Length length = first + 1; length <= until && earlier + 1 < 1U << kReadBackBits; ++length) {
-      if (chain_.stream_at(length) != taken || !is_unchecked(length)) continue;
+      if (chain_.stream_at(length) != taken || !is_unchecked(length, burst_at_)) continue;
       if (chain_.count_at(length) != (chain_.count_at(last) + 1) % kCounts) break;
       last = length;
       ++earlier;

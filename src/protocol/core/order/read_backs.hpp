@@ -4,6 +4,9 @@
 // them, nor about any that came after it. Those frames are *unchecked*, and no assent counts for them. So a
 // computer *reads them back*, a run of one stream's at a time. Their sender, which keeps what it has offered
 // whatever becomes of its log, *denies* a run that is not what it said. That is a veto too.
+//
+// A burst can hide a veto from most computers, while its sender sees it pass. So a computer that has had one
+// after an objection reads back every open frame from before it.
 #pragma once
 
 #include <bitset>
@@ -29,12 +32,14 @@ class ReadBacks {
 
   void on_log_lost() {
     vetoers_ = 0;
-    last_checked_ = 0;
-    read_back(0);
+    last_checked_ = burst_at_ = 0;
+    for (int which = 0; which < kAtOnce; ++which) transmitter_.cancel(tag_of(which));
   }
   void on_confirmed(Nanos at) {
     if (vetoers_ != 0) forget_vetoers(at);
   }
+  // At a computer.
+  void on_burst() { burst_at_ = chain_.length(); }
   // That veto agrees with its sender's frames in so much of the log.
   void on_veto(NodeId sender, Length agreed, Nanos at);
   void on_read_back(const can::Frame& frame, Nanos at);
@@ -48,7 +53,9 @@ class ReadBacks {
   void read_back(Length until);
 
   // So much of the log has no unchecked frame.
-  [[nodiscard]] Length checked() const { return vetoers_ == 0 ? ~Length{0} : next_unchecked(0) - 1; }
+  [[nodiscard]] Length checked() const { return vetoers_ == 0 ? ~Length{0} : next_unchecked(0, 0) - 1; }
+  // Nor one that this computer would read back after a burst. Others may assent without that.
+  [[nodiscard]] Length all_read() const { return next_unchecked(0, burst_at_) - 1; }
   // The last read-back that had a frame that was unchecked.
   [[nodiscard]] Nanos heard_at() const { return heard_at_; }
   // The first such frame in it, or in those just before.
@@ -61,13 +68,16 @@ class ReadBacks {
  private:
   static constexpr int kAtOnce = 2;  // so that the next follows without a gap
 
+  static constexpr Tag tag_of(int which) { return {Kind::life, kReadBack.size + 2 * which}; }
+
   void forget_vetoers(Nanos at);
   [[nodiscard]] bool may_pass_denial(Nanos at) const;
   void check(Length length);
   [[nodiscard]] bool awaits_check(Length length) const;
-  [[nodiscard]] bool is_unchecked(Length length) const;
+  // `unheard`: any sender may have vetoed so much of the log.
+  [[nodiscard]] bool is_unchecked(Length length, Length unheard) const;
   // Or else 0.
-  [[nodiscard]] Length next_unchecked(Length after) const;
+  [[nodiscard]] Length next_unchecked(Length after, Length unheard) const;
   // Likewise, the frame of that one's stream that came before it.
   [[nodiscard]] Length before(Length length) const;
   [[nodiscard]] Length end_of(StreamId stream, unsigned earlier, std::uint32_t print) const;
@@ -81,6 +91,7 @@ class ReadBacks {
   Nanos vetoed_at_ = kLongAgo;
   Nanos heard_at_ = kLongAgo;
   Length heard_from_ = 0;
+  Length burst_at_ = 0;
   Length last_checked_ = 0;
   std::bitset<Chain::kRoom> checked_;  // by length, up to that
 };

@@ -1,0 +1,41 @@
+# Six ways past a living sender
+
+**Problem.** After [the read-backs](read-backs.md), 26 of 52,650 probes from seed 90000 delivered wrong bytes although the sender lived and its objection could be heard. They came from six disputes, and a seventh was known.
+We read the frames of each. They have six causes. In each, a node took a silence or an old word for consent.
+
+## Causes and cures
+
+A build with a switch for each cure showed which one each input needs.
+
+| input in `tests/cured_bugs` | probes | cause | cure |
+| --- | --- | --- | --- |
+| `misread-as-a-computers-own` | 21 | A node that disowns a frame, or is cut off, holds back before anybody has objected. It counted the calm vouches of that round as assents, and kept them after the objection. | An objection voids the calm vouches before it. |
+| `misreading-carried-after-an-outage`, and Fd 90062 | 2 | The sender had heard no vouch that differed, and its testimony did not reach back 20 frames. So the carrier went by the readers. | A sender with so many unconfirmed frames vetoes at the question. |
+| `sender-gives-up-after-an-outage` | 1 | It had doubted its log during the outage. The time to give up had passed when the first vouch made a majority audible. | A sender keeps its log until that has had a fair chance to move. Likewise in a jam, where it gives up only its membership. |
+| `babbler-ignores-an-objection` | 1 | A computer is not told of its own babbled vouch, and the flush hid the gap. So the objection seemed to answer no vouch. | Any mishap of the controller is a break in the line. |
+| `roll-call-outlasts-the-wait` | 1 | The fourth error made the gates hold a roll call, which takes up to 90 bits where an error frame takes 40. The readers' wait ended before the objection had passed. | After more than k losses in a window, the wait allows for one. |
+| `veto-missed-after-a-split` | seed 40051 | Most computers saw a burst while the veto passed on the sender's side. | After an objection and a burst, a computer reads back every open frame. |
+
+## Options that lost
+
+| option | verdict |
+| --- | --- |
+| A node counts no calm vouch while it has a veto to send. | One line, which stops the same deliveries in the first row. It leaves the computer that was cut off, so we voided the vouches instead. |
+| Every error allows for a roll call. | It closes the case whole. But `six-nodes` went from a bound of 1.90 ms to 2.00, the manual's table of what can be proved changed, and a stored run passed its ceiling. So a roll call after few losses stays open. |
+| Read back after any burst in a dispute. | Most such disputes are begun by the burst itself, and have no veto to miss. With a reaction of 1.2 ms, 6 of 40 runs excluded a correct node, for 1. |
+| The sender repeats a veto that had failed. | Not built. Its repeat can fall into the same burst. |
+
+## Wrong guesses
+
+- **"Two of the 21 have another cause."** In those the second fault stops the computer whose stream was read, before its denial. That is a silenced sender.
+- **"The sender was lost in a jam."** That path also dropped a log without a veto, and is cured, but the input took the timeout.
+- **"A computer assents only to what is disputed."** Its assent is for the whole round, but it read back only the disputed part. With frames unchecked beyond that, it never assented, and 28 of 40 seeds of a stored run restarted the group.
+
+## Costs
+
+A veto from a sender with a backlog has its open frames read back if the logs differ. On a vehicle with 60 streams and one mailbox, that made one carry 8 ms longer.
+
+## A node that stays bus-off
+
+Its pleas failed six times in a row just after a majority, and a reader cannot tell that from a burst that destroys an objection. So `lander` took 1.36 ms for a deadline of 1 ms.
+No shorter wait is safe. But the node knows that only its own frames fail, and had forgotten to rest because a bus-off clears its counters. It now rests after each failure until it has sent a frame, and the slowest message takes 0.83 ms.
