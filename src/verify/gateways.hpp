@@ -63,7 +63,8 @@ class Gateways {
     std::optional<can::Bytes> last_lost{};
     std::array<Nanos, 2> submitted_at{kLongAgo, kLongAgo};  // by station
     Nanos turn = kLongAgo;                                  // of the newest frame, at one in each min_gap
-    std::array<Nanos, 2> least_turn{kLongAgo, kLongAgo};    // of the last reading, if it was that station's
+    Nanos last_turn = kLongAgo;                             // of the last reading, at the earliest
+    NodeId last_station = 0;
     Nanos too_fast_at = kLongAgo;
     Nanos no_room_at = kLongAgo;  // too fast for a gateway to catch up
     Nanos delivered_at = kLongAgo;
@@ -73,7 +74,7 @@ class Gateways {
     bool overflowed = false;
 
     KESTREL_SAVED(pending, passed, skipped, gaps, last_lost, submitted_at, turn, too_fast_at, no_room_at,
-                  delivered_at, emptied_at, prompt_at, countable, overflowed, least_turn);
+                  delivered_at, emptied_at, prompt_at, countable, overflowed, last_turn, last_station);
   };
   // A command without a fate.
   struct Command {
@@ -194,6 +195,7 @@ class Gateways {
   // In gateways_readings.cpp.
   void hear_reading(Segment& segment, const vehicle::Mapping& mapping, const record::SegmentLine& line);
   void check_pace(Segment& segment, NodeId station, const record::Event& submit);
+  [[nodiscard]] Nanos least_turn(const Segment& segment, StreamId stream, NodeId station) const;
   std::deque<Frame>::iterator frame_of(Segment& segment, StreamId stream, NodeId station,
                                        const can::Bytes& data);
   void take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest);

@@ -94,26 +94,34 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
                     stream.name));
 }
 
-// The oldest pending frame with those bytes that the gateway can have kept. Its readings have *turns* at
-// least min_gap apart, and it keeps only the last frame before each. A babble may hold the same bytes many
-// times.
+// The earliest that its next reading can have had its *turn*. A gateway's turns are at least min_gap apart.
+// It passes on no frame from before it joined, or from before the other's last reading.
+Nanos Gateways::least_turn(const Segment& segment, StreamId stream, NodeId station) const {
+  const Readings& readings = segment.readings.at(stream);
+  const Gateway& gateway = segment.gateways[station];
+  const Nanos gap = gap_of(context_->vehicle.streams[stream]);
+  const bool goes_on = readings.last_station == station && gateway.member_since <= readings.last_turn;
+  const bool knows_joining = gateway.member_since != kNever && gateway.stalled_until < gateway.member_since;
+  return std::max(readings.last_turn + (goes_on ? gap - (slack(gap) - slack({})) : Nanos{0}),
+                  knows_joining ? gateway.member_since : kLongAgo);
+}
+
+// The oldest pending frame with those bytes that the gateway can have kept, which is only the last before
+// each turn. A babble may hold the same bytes many times.
 std::deque<Gateways::Frame>::iterator Gateways::frame_of(Segment& segment, StreamId stream, NodeId station,
                                                          const can::Bytes& data) {
   Readings& readings = segment.readings[stream];
   std::deque<Frame>& pending = readings.pending;
-  const Nanos gap = gap_of(context_->vehicle.streams[stream]);
-  const Nanos last_turn = std::exchange(readings.least_turn, {kLongAgo, kLongAgo}).at(station);
-  const bool has_kept_turns = is_calm(segment, last_turn) && segment.crashed_at < last_turn;
-  const Nanos turn = has_kept_turns ? last_turn + gap - (slack(gap) - slack({})) : kLongAgo;
+  const Nanos turn = least_turn(segment, stream, station);
   const auto oldest = std::ranges::find(pending, data, &Frame::data);
   auto frame = oldest;
   for (; frame != pending.end(); frame = std::ranges::find(frame + 1, pending.end(), data, &Frame::data)) {
     const auto next = frame + 1;
-    if (next == pending.end() || !contains(next->heard_by, station) || next->at + slack({}) >= turn) break;
+    if (next == pending.end() || !contains(next->witnesses, station) || next->at + slack({}) >= turn) break;
   }
-  if (frame == pending.end()) return oldest;
-  readings.least_turn.at(station) = std::max(frame->at, turn);
-  return frame;
+  readings.last_station = station;
+  readings.last_turn = frame == pending.end() ? kLongAgo : std::max(frame->at, turn);
+  return frame == pending.end() ? oldest : frame;
 }
 
 void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest) {

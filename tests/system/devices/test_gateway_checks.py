@@ -4,9 +4,12 @@ import json
 from pathlib import Path
 
 import pytest
-from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, delivered, fates, fault, frames, in_gaps, scenario
+from pair import ONCE, PAIR, SPEED, STEPS, TORQUE, data, delivered, fates, fault, frames, in_gaps, scenario
 
 KINDS = ["written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"]
+COUNTED = SPEED.replace("bytes = 8", "bytes = 1") + (
+    'period_ms = 40, counter = "n", signals = [{name = "n", start_bit = 0, bits = 8}]'
+)
 
 
 @pytest.fixture(scope="module")
@@ -320,14 +323,19 @@ def test_readings_that_are_refused_are_counted_once(fly, period_ms, for_ms):
 
 @pytest.mark.parametrize("for_ms", [134, 1000])
 def test_readings_after_a_babble_are_not_taken_for_its_equal_frames(fly, checks_failed_by, for_ms):
-    counted = 'period_ms = 40, counter = "n", signals = [{name = "n", start_bit = 0, bits = 8}]'
     babble = fault("babble", "wheel", 100, for_ms=for_ms) + ", own_frames = true"
-    history = fly(SPEED.replace("bytes = 8", "bytes = 1") + counted, babble, duration_s=4)
+    history = fly(COUNTED, babble, duration_s=4)
     # One that is really lost is still missed, although the babble had its bytes.
     last = frames(history, "181")[-30]
     history.append(last | {"t": last["t"] + 20_000, "frame": "181#%02X" % (int(last["data"], 16) ^ 128)})
     del history[-1]["data"]
     assert checks_failed_by(history) == {"reading-lost"}
+
+
+def test_nor_are_they_if_the_babble_began_before_the_gateways_had_joined(fly):
+    babble = fault("babble", "wheel", 100, for_ms=500) + ", own_frames = true"
+    history = fly(COUNTED, babble, 'kind = "power_cycle", at_ms = 90, for_ms = 200', duration_s=3)
+    assert data(delivered(history, "speed")[-50:]) == data(frames(history, "181")[-50:])
 
 
 def test_the_checker_catches_a_drop_though_the_standby_could_write(fly, checks_failed_by):
