@@ -93,7 +93,35 @@ The other promises that broke in 35 runs break without a state too. In 1,000 rel
 Two further sweeps followed the replay of chosen streams, with 3,000 seeds each from 810,000 and 820,000. Neither found a wrong, missing or late state. In 11 runs a replica was out of step at the end with every computer a member.
 In nine of those the last view was under a second old, in one a joiner was within its time for 64 kB, and in one a disk was full for good.
 
-In the 24-hour flight, a rebuild after a power cycle with a lost disk now takes 2.1 to 6.5 s, where it took 1.85 s at most before the refill in chunks. Surveys get a twentieth of a refill that lasts up to 5.8 s.
-The five that took over 6 s all came after hour 15. That was not traced.
+## Recovery that seemed to grow
 
-`examples/closed_loop` and `examples/tern` still keep state by hand. The first also flies on plain CAN, which cannot carry a checkpoint, and steers while out of step. The second's hand-over holds the bugs that its page hunts.
+In the 24-hour flight the slowest rebuild took 3.6 s in the first six hours and 6.5 s in the last. All five that took over 6 s came after hour 15, so we looked for something that grows with the mission.
+
+That was a wrong guess. A swap after 300 restarts was no slower than one after none, and 30 swaps at random times had five slow ones, one of them after ten minutes. The flight's faults repeat with periods that drift against each other, so like cases come in a row.
+
+A rebuild waits until the hole before the new era is final. The computers record that from the surveys that pass, and of several they follow the lowest until it is complete.
+A new disk's computer asked for one from position 0, and then for another, which took its place at a computer that had not answered yet. So the first never ended, all later ones were passed over, and the hole became final only by the lists after the refill.
+Now an unfinished survey lapses after eight retries without an answer.
+
+The same trace showed the new disk's replica surveying too, from each era that the refill had reached. That doubled the cost of each round, in the twentieth of the bus that a refill leaves. It now defers, as one that needs much from the bus did already.
+Both changes were measured together, on those 30 swaps, from the power cut to the mark of the seed:
+
+| | median | slowest |
+| --- | --- | --- |
+| before | 3.0 s | 6.0 s |
+| before, without the five whose survey was stuck | 2.9 s | 3.3 s |
+| after | 1.8 s | 2.0 s |
+
+Two other leads were no such stall. In the outside check's seeds 25100070 and 25000014 a fetch and a rebuild never end, on buses that are 96 to 98% busy. We take them for the known issue `fetch-without-spare-time`, and have not traced them frame by frame.
+
+## The examples
+
+`examples/closed_loop` and `examples/tern` kept their state by hand, and their pages hunt bugs that were planted in that code. Tern's computer went from 192 lines to 131 with its state.
+
+| obstacle | now |
+| --- | --- |
+| The closed loop is compared with plain CAN, which cannot carry a checkpoint. | `compare.py` leaves the `[[state]]` out there. The program is the same, and is never in step. |
+| It must steer while it is out of step. | It applies each sample to a controller of its own too, and steers by that meanwhile. |
+| The planted bugs were in the hand-over. | They are now mistakes that a user of `Replicated` can still make: a stale copy of the state, an `apply` that reads the view, and a value that is kept outside the state. Tern's third, which lost commands at a power cycle, has no such form and is gone. |
+
+The closed loop's computer is also played on an emulated Cortex-M4, so a replica now joins and sends a checkpoint there.
