@@ -10,6 +10,7 @@
 #include "flatsat/histories.hpp"
 #include "flatsat/own_disk.hpp"
 #include "junit/gate.hpp"
+#include "link/cores.hpp"
 #include "provenance/provenance.hpp"
 #include "record/history_parser.hpp"
 #include "record/reader.hpp"
@@ -137,7 +138,8 @@ class CheckCommand final : public Command {
   }
 
   [[nodiscard]] int check_flatsat(const record::RunInfo& info) const {
-    const verify::RecoveredLog log = verify::disk_log(flatsat::own_disks(directory_));
+    const verify::RecoveredLog log =
+        verify::disk_log(flatsat::own_disks(directory_), {.threads = link::allowed_cores().size()});
     verify::Checker checker(info, log.retained_from);
     const auto failures = flatsat::replay(directory_, info.vehicle, checker);
     verify::Verdict verdict = checker.finish(log);

@@ -2,7 +2,8 @@
 
 #include <future>
 #include <list>
-#include <thread>
+
+#include "link/cores.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -46,8 +47,7 @@ struct Share {
 std::unique_ptr<verify::Checker> check_record(const record::Reader& reader, record::Position log_from) {
   const record::Volume volumes = reader.extent().volume + 1;
   const bool is_still = reader.extent().finished && reader.gaps().empty();
-  const record::Volume count =
-      is_still ? std::min<record::Volume>(volumes, std::thread::hardware_concurrency()) : 1;
+  const record::Volume count = is_still ? std::min<record::Volume>(volumes, link::allowed_cores().size()) : 1;
   if (count <= 1) {
     auto checker = std::make_unique<verify::Checker>(reader.info(), log_from);
     reader.replay(*checker);

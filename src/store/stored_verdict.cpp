@@ -1,5 +1,6 @@
 #include "store/stored_verdict.hpp"
 
+#include "link/cores.hpp"
 #include "store/disk_marks.hpp"
 #include "store/parallel_check.hpp"
 
@@ -13,7 +14,7 @@ verify::Verdict stored_verdict(const std::filesystem::path& run, record::Reader&
   const auto checker =
       tell ? std::make_unique<verify::Checker>(reader.info(), log_from) : check_record(reader, log_from);
   if (tell) tell(*checker);
-  verify::RecoveredLog log = gathered_log(run, reader.info());
+  verify::RecoveredLog log = gathered_log(run, reader.info(), 0, {.threads = link::allowed_cores().size()});
   if (may_drop) log.retained_earlier = log_from;
   verify::Verdict verdict = checker->finish(log);
   if (!tell) verdict.dropped = reader.gaps();

@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <thread>
 #include <vector>
 
 #include "disk/medium.hpp"
@@ -14,7 +13,7 @@ namespace kestrel::verify {
 
 struct ScanOptions {
   std::optional<CheckedLog> checked{};  // by an earlier verdict. It may be out of date.
-  std::size_t threads = std::thread::hardware_concurrency();
+  std::size_t threads = 1;
 };
 
 // The log on a run's disks: what `kestrel log` prints.
