@@ -46,7 +46,7 @@ bool Label::read() {
   return file.eof();
 }
 
-bool Label::is_belied_by(std::span<const std::uint8_t> bytes, std::size_t offset) const {
+[[gnu::flatten]] bool Label::is_belied_by(std::span<const std::uint8_t> bytes, std::size_t offset) const {
   const auto from = [this](std::size_t at) {
     return std::ranges::lower_bound(items_, at, {}, &Item::offset);
   };

@@ -6,6 +6,10 @@ namespace kestrel::disk {
 
 void RangeSet::add(Range range) {
   if (range.first >= range.end) return;
+  if (!ranges_.empty() && ranges_.back().end == range.first) [[likely]] {
+    ranges_.back().end = range.end;
+    return;
+  }
   const auto begin = std::ranges::lower_bound(ranges_, range.first, {}, &Range::end);
   const auto end = std::ranges::upper_bound(ranges_, range.end, {}, &Range::first);
   if (begin != end) range = {std::min(range.first, begin->first), std::max(range.end, (end - 1)->end)};
