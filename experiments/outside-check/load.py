@@ -241,6 +241,7 @@ class Trial:
         }
 
     def run(self) -> Table:
+        began = sum(os.times()[:4])
         try:
             result = self.fly()
         except Exception:
@@ -262,6 +263,7 @@ class Trial:
             "mix": self.name,
             "vehicle": self.file["name"],
             "features": features,
+            "cpu_s": round(sum(os.times()[:4]) - began, 1),
         } | result
 
 
