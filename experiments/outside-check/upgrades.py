@@ -60,9 +60,13 @@ def findings(options: argparse.Namespace, seed: int, folder: Path) -> Iterator[s
     if run(options.checkout, *fly, folder / "after.toml", "--resume").returncode == 2:
         yield "not resumed"
         return
-    log = {line["pos"]: line for line in map(json.loads, run(options.checkout, "log", out).stdout.splitlines())}
+    log = {
+        line["pos"]: line for line in map(json.loads, run(options.checkout, "log", out).stdout.splitlines())
+    }
     before = {line["pos"]: line for line in map(json.loads, shown["log"].splitlines())}
-    accepted = {line["pos"] for line in map(json.loads, shown["history"].splitlines()) if line["ev"] == "accept"}
+    accepted = {
+        line["pos"] for line in map(json.loads, shown["history"].splitlines()) if line["ev"] == "accept"
+    }
     if any(log.get(at, before[at] if has_limit else None) != before[at] for at in accepted & {*before}):
         yield "an accepted message is lost or changed"
     promises = json.loads((out / "summary.json").read_text())["promises"]
