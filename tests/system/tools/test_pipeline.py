@@ -155,7 +155,7 @@ def test_gdb_holds_a_cpp_program_and_the_history_is_the_same(kestrel, binary, ro
     text = (root / "examples/closed_loop/vehicle.toml").read_text()
     (tmp_path / "plain.toml").write_text(text)
     kestrel("run", tmp_path / "plain.toml", "--duration", 0.2, "--out", tmp_path / "plain", env=environment)
-    gdb = ["gdb", "-q", "-nx", "-ex", "tbreak closed_loop::Computer::on_view", "-ex", "run", "--args"]
+    gdb = ["gdb", "-q", "-nx", "-ex", "tbreak closed_loop::Computer::tick", "-ex", "run", "--args"]
     program = 'program = ["closed-loop", "computer"]'
     debugged, out = tmp_path / "debugged.toml", tmp_path / "run"
     debugged.write_text(
