@@ -13,7 +13,7 @@ from contextlib import contextmanager
 import can
 import pytest
 from known import known_breach
-from running import eventually
+from running import Running, eventually
 
 EPOCH = 1_000_000_000
 
@@ -304,6 +304,23 @@ def test_one_clients_backlog_does_not_hold_up_anothers_frame(start):
             sender.sendall(b"< send 7E0 0 >")
         receive(watcher, 0x7E0, 1)
     assert run.finish().partition("can0 7E0#")[0].count("can0 7E1#") <= 1
+
+
+@pytest.mark.parametrize("end_ms", [25.5, 35.5, 45.5, 65.5, 90.5])
+def test_an_empty_frame_just_after_the_last_vouches_costs_no_deadline(
+    binary, kestrel, root, tmp_path, end_ms
+):
+    """It begins a dispute. At a run's end there is no later message to wake the computers for that."""
+    out, options = tmp_path / "run", ["--realtime", "--socketcand", 0, "--stop-at", 0.012]
+    words = "run", root / "vehicles/nodes-3.toml", *options, "--duration", end_ms / 1000, "--out", out
+    with Running(binary, words, out, tmp_path / "log") as run:
+        eventually(lambda: "stopped at" in run.output(), "the stop")
+        port = int(re.search(r"127\.0\.0\.1:(\d+)", run.output())[1])
+        with socket.create_connection(("127.0.0.1", port)) as client:
+            client.sendall(b"< open can0 >" + b"< send 7E1 0 >" * 250)
+            kestrel("continue", out)
+            run.wait()
+    assert kestrel("export", out).stdout.count("can0 7E1#") > 8
 
 
 def test_watching_does_not_change_the_run(start, kestrel, root, tmp_path):
