@@ -53,5 +53,29 @@ TEST(Reports, TellSeveralGapsAtOnce) {
   EXPECT_EQ(report.ends, told.ends);
 }
 
+struct ReportsAcrossEras : LogBench {
+  // Where computer 0 takes a gap from the first era to end.
+  Position end_read(Position true_end) {
+    const Report told{.from = 90, .ends = {true_end}, .runs = 1};
+    return Report::read(told.frame(plan(), plan().id(Kind::ask, 1), 3), *node(0).store).ends[0];
+  }
+};
+
+TEST_F(ReportsAcrossEras, TellWhereAGapEndsToADiskThatHoldsThatEra) {
+  const Position first = era_base(2) + 123'456'789;
+  EXPECT_EQ(end_read(first), era_base(3));
+  begin_era(kComputers, first - era_base(2));
+  for (int i = 0; i < 300; ++i) order(kSample);
+  for (const Position true_end : {first - 50, first, first + 1, end, end + 50})
+    EXPECT_EQ(end_read(true_end), true_end);
+}
+
+TEST_F(ReportsAcrossEras, TakeInAWholeEraThatIsTooLongForTheirDigits) {
+  begin_era();
+  end += 5'000'000;
+  const Position last = order(kSample);
+  EXPECT_EQ(end_read(last), era_base(3));
+}
+
 }  // namespace
 }  // namespace kestrel::protocol::core::bench

@@ -439,9 +439,5 @@ def test_a_short_refill_loses_nothing_inside_the_limits(simulate):
         assert not losing
 
 
-@pytest.mark.known_failure("the holder counts on copies that a disk missed in a split", "durability/lost")
 def test_swaps_lose_nothing_while_splits_keep_cutting_off_the_first_new_disk(simulate):
-    losing = losing_inside_the_limits(simulate, "cuts-starve-the-refill-on-can-fd", range(401, 521))
-    assert len(losing) <= 10
-    with known_breach():
-        assert not losing
+    assert not losing_inside_the_limits(simulate, "cuts-starve-the-refill-on-can-fd", range(401, 521))

@@ -20,7 +20,7 @@ class ChunkLengths {
   void on_frame(bool erred) {
     ++frames_;
     for (Calm& calm : calms_) {
-      if (erred && context_.now < calm.missed_at + context_.policy.rejoin / 2) end(calm);
+      if (erred && has_lately_missed(calm)) end(calm);
     }
   }
   void on_blank(Seat seat) { calms_[seat] = {frames_}; }
@@ -35,19 +35,19 @@ class ChunkLengths {
 
   [[nodiscard]] std::size_t bits_for(const Need& need, bool grouped) const {
     std::uint32_t frames = kLeastFrames;
-    for_each_node(need.lackers, [&](Seat seat) {
-      frames = std::max({frames, frames_ - calms_[seat].from, calms_[seat].before});
-    });
+    for_each_node(need.lackers, [&](Seat seat) { frames = std::max(frames, frames_heard(calms_[seat])); });
     const std::size_t calm = std::min(frames, kMostFrames) * chunk_frame_bits(context_.plan);
     std::size_t bits = kOverheadBits;
     while (bits * bits < kOverheadBits * calm) bits += bits / 8;
-    const bool is_last = !grouped && need.scarcity() == context_.plan.seats() - 1;
+    const bool is_last = !grouped && !need.closed && std::popcount(need.without) == context_.plan.seats() - 1;
     return is_last ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
   }
 
  private:
   static constexpr std::size_t kOverheadBits = 88;
-  static constexpr std::uint32_t kLeastFrames = 32;
+  static constexpr std::uint32_t kLeastFrames = 8;
+  static constexpr std::uint32_t kFirstFrames = 32;  // until a disk has shown how steady it is
+  static constexpr std::uint32_t kMishapFrames = 6;
   static constexpr std::uint32_t kMostFrames = 4096;
   static constexpr std::size_t kLastCopyFrames = 11;  // a chunk then ends within 2,000 bit times
 
@@ -58,9 +58,18 @@ class ChunkLengths {
     Nanos missed_at = kLongAgo;
   };
 
+  [[nodiscard]] bool has_lately_missed(const Calm& calm) const {
+    return context_.now < calm.missed_at + context_.policy.rejoin / 2;
+  }
+  // In a row. A disk that keeps missing chunks is away for up to half of the time from one mishap to the
+  // next.
+  [[nodiscard]] std::uint32_t frames_heard(const Calm& calm) const {
+    const std::uint32_t frames = std::max(frames_ - calm.from, calm.before);
+    return has_lately_missed(calm) && calm.before != 0 ? frames / 2 : std::max(frames, kFirstFrames);
+  }
   // One mishap may show in several ways.
   void end(Calm& calm) const {
-    if (frames_ - calm.from >= kLeastFrames / 2) calm.before = frames_ - std::exchange(calm.from, frames_);
+    if (frames_ - calm.from >= kMishapFrames) calm.before = frames_ - std::exchange(calm.from, frames_);
   }
 
   const Context& context_;

@@ -91,7 +91,7 @@ void Copier::begin(Seat seat, Range offered, SeatSet without) {
   flow_.begin(seat);
   if (offered.first != kNoPosition) {
     flow_.from = offered.first;
-    flow_.scarcity = scarcity_of(flow_.without = without);
+    flow_.scarcity = table_.scarcity_of(flow_.without = without);
   }
   reporter_.on_server(offered);
 }
@@ -127,12 +127,13 @@ void Copier::on_report(Seat seat, const Report& report) {
       (table_.outlook(report.from, kAllSeats).holders & sender) != 0)
     lengths_.on_miss(seat);
   report.each([&](Range run, bool held) {
+    if (!held) table_.on_denied(run, seat);
     held ? table_.on_copied(run, sender) : table_.on_lacked(run, sender);
     if (!held) take_stock(run);
     // Or else what it once said of the log's end would make each new entry a need.
     if (held && run.end >= standing_.live_from) table_.on_return(sender, run.end);
   });
-  if (is_late) table_.on_copied(passed_, sender & ~own());
+  if (is_late) table_.on_passed(passed_, sender & ~own());
   is_led_ |= report.lost && sender != own();
   reporter_.on_report(seat, report);
 }
@@ -152,7 +153,7 @@ void Copier::on_stray(Seat seat, bool had_stopped) {
 
 void Copier::on_head(const ChunkHead& head) {
   flow_.from = head.from;
-  flow_.scarcity = scarcity_of(flow_.without = head.without);
+  flow_.scarcity = table_.scarcity_of(flow_.without = head.without);
   reporter_.on_head(head);
 }
 
@@ -177,7 +178,8 @@ Copier::Heard Copier::on_frame(Seat seat, const can::Event& event) {
 }
 
 void Copier::on_chunk(Seat seat, Range range, bool needless) {
-  table_.on_copied(range, standing_.present | own());
+  table_.on_copied(range, own() | seat_bit(seat));
+  table_.on_passed(range, standing_.present);
   passed_ = range;
   passed_at_ = context_.now;
   if (seat != flow_.server) return;
@@ -212,7 +214,7 @@ void Copier::offer(Alarm alarm, bool goes_on) {
 void Copier::poll_server(Alarm alarm) {
   if (sender_.sends_only_the_last()) {
     const Need here = table_.need_at(made_.first, standing_.present);
-    if (here.lackers == 0 || own_need_->scarcity() > here.scarcity()) sender_.cancel();
+    if (here.lackers == 0 || own_need_->scarcity > here.scarcity) sender_.cancel();
   }
   for (sender_.offer_frames(); sender_.hungry(); sender_.offer_frames()) {
     table_.on_limit(context_.seat, store().retained_from());
@@ -249,12 +251,15 @@ bool Copier::outbids() const {
   const int likely =
       need.closed ? 0 : reporter_.likely_scarcity(table_.outlook(need.range.first, standing_.present), 0);
   const bool is_older = need.range.first < flow_.from && flow_.from != kNoPosition;
-  return likely > flow_.scarcity || (need.scarcity() == flow_.scarcity && is_older);
+  return likely > flow_.scarcity || (need.scarcity == flow_.scarcity && is_older);
 }
 
 Nanos Copier::poll_offer(Alarm alarm, bool lists_come) {
   const bool was_server = flow_.server == context_.seat;
-  const bool awaits = std::max(need_->scarcity(), reporter_.gap().known) > own_need_->scarcity();
+  // Every disk lacks the hole between two eras, so a lost disk's refill does not wait to hear who has that.
+  const Reporter::Gap& gap = reporter_.gap();
+  const int scarcest = spans_eras(gap.range) && table_.losers() != 0 ? 0 : gap.known;
+  const bool awaits = std::max(need_->scarcity, scarcest) > own_need_->scarcity;
   if (flow_.flows ? !outbids() : awaits || !(was_server || (is_first() && !lists_come))) {
     // They step in one by one. A server that has only come to the end of what it knew of goes first.
     const SeatSet before = own_need_->holders & ~(flow_.flows ? flow_.servers() : 0) & (own() - 1);

@@ -84,7 +84,7 @@ class Copier {
   [[nodiscard]] bool is_first() const;
   [[nodiscard]] bool outbids() const;
   [[nodiscard]] bool leaves_few(SeatSet without) const {
-    return context_.plan.seats() - scarcity_of(without) <= context_.plan.crashes;
+    return context_.plan.seats() - std::popcount(without) <= context_.plan.crashes;
   }
   [[nodiscard]] SeatSet own() const { return seat_bit(context_.seat); }
   [[nodiscard]] Store& store() const { return *context_.ports.store; }

@@ -11,6 +11,11 @@ constexpr int kLongRun = 13;  // a width follows
 constexpr int kToAnEra = 14;  // how many eras on
 constexpr int kToTheEnd = 15;
 
+// Of the end of a gap that reaches into a later era.
+constexpr std::size_t kLeastDigits = 8;
+constexpr std::size_t kMostDigits = 20;
+constexpr int digits_in(std::size_t room) { return static_cast<int>(std::min(room, kMostDigits)); }
+
 // Returns whether it has told just where that ends.
 bool put_run(BitWriter& out, Range run, bool held) {
   const auto fits = [&](int bits) { return std::cmp_greater_equal(out.bits_left(), kRunBits + bits); };
@@ -24,6 +29,9 @@ bool put_run(BitWriter& out, Range run, bool held) {
   if (crosses && fits(kShortWidthBits + tail_bits(eras))) {
     out.put(kToAnEra, kRunBits);
     put_short(out, eras);
+    if (held || out.bits_left() <= kLeastDigits) return false;
+    out.put(1, 1);
+    out.put(run.end, digits_in(out.bits_left()));
     return false;
   }
   const Position most = (Position{1} << (fits(kShortWidthBits) ? kEraShift : kLongRun - 1)) - 1;
@@ -68,10 +76,32 @@ Report Report::read(const can::Frame& frame) {
   report.lost = in.get(1) != 0;
   report.from = get_short_position(in);
   for (Position first = report.from; report.runs < report.ends.size(); ++report.runs) {
+    const bool crosses = BitReader(in).get(kRunBits) == kToAnEra;
     const Position end = std::min(get_run(in, first), kLastPosition);
     if (end <= first) break;
     first = report.ends[report.runs] = end;
+    if (!crosses || in.bits_left() <= kLeastDigits || in.get(1) == 0) continue;
+    const int digits = digits_in(in.bits_left());
+    report.end_digits = Position{1} << digits | in.get(digits);
+    ++report.runs;
+    break;
   }
+  return report;
+}
+
+Report Report::read(const can::Frame& frame, const Store& own) {
+  Report report = read(frame);
+  if (report.end_digits == 0) return report;
+  Position& end = report.ends[report.runs - 1];
+  const Position base = era_base(era_at(end - 1));
+  const Position first = own.held_from(base).value_or(Range{end}).first;
+  if (first >= end) return report;
+  const Position period = std::bit_floor(report.end_digits);
+  const Position extent = own.held_below(end).value_or(Range{first, end}).end - first;
+  if (extent >= period) return report;
+  // It may lie as far before this disk's entries of that era as after them.
+  const Position lowest = first - std::min((period - extent) / 2, first - base);
+  end = std::min(lowest + (report.end_digits - lowest) % period, end);
   return report;
 }
 

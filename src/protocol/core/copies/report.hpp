@@ -17,12 +17,17 @@ struct Report {
   bool lost = false;   // as in Lister
   std::array<Position, kMostRuns> ends{};
   std::size_t runs = 0;
+  Position end_digits =
+      0;  // as read: the lowest bits of the end of a gap that reaches into a later era, below a 1
 
   // It tells as many runs as there is room for, and at least one. It may cut the last short. But a gap that
-  // reaches into a later era takes in all of that.
+  // reaches into a later era takes in all of that, since there is room only for the last digits of its end.
   // `salt`: so that no guardian takes it for a repeat. Stock adapters have none, and no room for it.
   [[nodiscard]] can::Frame frame(const Plan& plan, std::uint32_t id, std::uint8_t salt) const;
   static Report read(const can::Frame& frame);
+  // That gap then ends where it really does, if the reader's `own` disk shows which position has those
+  // digits.
+  static Report read(const can::Frame& frame, const Store& own);
 
   // Calls `visit` with each run, and whether it is held.
   void each(auto visit) const {

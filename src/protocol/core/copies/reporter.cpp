@@ -54,8 +54,9 @@ Position Reporter::gap_below(Position position) const {
 }
 
 int Reporter::likely_scarcity(const Holdings::Outlook& outlook, SeatSet lackers) const {
-  const SeatSet likely = outlook.without | lackers | (outlook.unknown & ~own() & (needy_ | table_.losers()));
-  return std::min(scarcity_of(likely), context_.plan.seats() - 1);
+  const SeatSet unsure = outlook.doubtful | (outlook.unknown & (needy_ | table_.losers()));
+  const SeatSet likely = outlook.without | lackers | (unsure & ~own());
+  return table_.scarcity_of(likely);
 }
 
 void Reporter::survey() {
@@ -76,11 +77,11 @@ void Reporter::survey() {
     from = range.end;
     if (found.held || ((outlook.closers | outlook.relieved) & own()) != 0) continue;
     const SeatSet without = outlook.without | own();
-    Gap gap{range, likely_scarcity(outlook, own()), scarcity_of(without),
+    Gap gap{range, likely_scarcity(outlook, own()), table_.scarcity_of(without),
             static_cast<SeatSet>((outlook.holders | outlook.unknown) & ~own())};
     // That is most likely the end of the log.
     if (range.end >= kLastPosition && outlook.holders == 0 && (without & ~needy) != 0)
-      gap.likely = gap.known = 1;
+      gap.likely = gap.known = table_.scarcity_of(own());
     if (gap.exists()) prefer(gap_, gap);
     if (gap.exists() && !outlook.told) prefer(untold_, gap);
   }
@@ -182,14 +183,15 @@ void Reporter::on_head(const ChunkHead& head) {
   needy_ |= head.without;
   if (head.from == kNoPosition || flow_.server == context_.seat) return;
   focus_ = head.from;
-  give_way(scarcity_of(head.without));
+  give_way(table_.scarcity_of(head.without));
   if (stock(head.from).held) {
     if ((head.without & own()) != 0) owed_ = head.from;
     return;
   }
   if (head.from >= standing_.live_from || head.without == 0) return;
   note_coming({head.from, head.from + 1}, head.without);
-  flow_.scarcity = scarcity_of(table_.outlook(head.from, standing_.present).without | head.without | own());
+  flow_.scarcity =
+      table_.scarcity_of(table_.outlook(head.from, standing_.present).without | head.without | own());
   // Nobody else can tell that the chunks are too long for it.
   if (++unread_ <= kMostUnread) return;
   unread_ = 0;
@@ -208,7 +210,7 @@ void Reporter::on_chunk(Range range, bool more, bool needless) {
     if (has_skipped) on_miss({gap_below(range.first), range.first});
   } else if (expected < range.first) {
     // Any other that has missed them says so too.
-    table_.on_copied({expected, range.first}, standing_.present & ~own());
+    table_.on_passed({expected, range.first}, standing_.present & ~own());
     on_miss({expected, range.first});
   }
 }
@@ -314,8 +316,8 @@ Nanos Reporter::poll(bool outside) {
   const Nanos next = std::min(stopped ? kNever : stops_at, poll_repeat(stopped));
   // A holder may answer the last. If it has not, the others' reports must leave it time to.
   const bool is_first = reported_at_ <= std::max(flow_.heard_at(), pleaded_at_);
-  const bool is_news =
-      untold_.exists() && (stopped || (flow_.is_known() && untold_.likely > scarcity_of(flow_.without)));
+  const bool is_news = untold_.exists() &&
+                       (stopped || (flow_.is_known() && untold_.likely > table_.scarcity_of(flow_.without)));
   const Nanos tells_at =
       is_news ? (is_first ? reported_at_ : any_reported_at_) + context_.timing.lull : kNever;
   const Nanos shows_at =
@@ -328,7 +330,8 @@ Nanos Reporter::poll(bool outside) {
     report(owed_ != kNoPosition ? owed_ : first_untold(), Report::kMostRuns);
   } else if (now >= shows_at) {
     // A gap where the chunks are passing may have been filled by the time that this is heard.
-    report(store().held_from(0).value_or(Range{}).first, 1);
+    const bool is_bystander = flow_.is_known() && (flow_.without & own()) == 0 && !lacks_need();
+    report(store().held_from(0).value_or(Range{}).first, is_bystander ? Report::kMostRuns : 1);
   } else {
     transmitter_.cancel(kReportTag);
     return std::min({next, tells_at, shows_at});

@@ -232,6 +232,8 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
   if (member_.fetcher.fetching() && node_.trusted()) [[unlikely]]
     timers.add(own_reader_.poll([this] { return lister(); }));
   if (refiller.finds_other_closings()) closer_.compare(group().seats);
+  if (closer_.has_work()) [[unlikely]]
+    timers.add(closer_.poll());
   if (servers.have_work()) {
     const bool eager =
         refiller.makes_good_a_loss() && !(context_.policy.refill_awaits_snapshot && snapshot_passes);
