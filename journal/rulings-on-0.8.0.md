@@ -246,6 +246,9 @@ The page now says each of those, apart from the release.
 `test_a_computer_that_serves_rejoins_still_writes_its_commands` became an expected failure after the last reading. Its new disk rejoins within 250 ms in three rounds of five, where the test asks for all. The promise on stock adapters is 500 ms.
 The refill's head start is the likely cause, but it was not traced. The workload is the same, and the run must still keep every promise.
 
+It then failed by chance, in two runs of six, and was traced. A new life first waits 160 ms for a twin's answer, which 0.7.0 did not, so it had under 60 ms of the 250 in which to rejoin.
+The test now waits for each rejoin, and requires all five within 250 ms of their lives' beginnings. It is no longer an expected failure.
+
 `test_a_node_that_stays_bus_off_leaves_deadlines_judged` became one too. It is a regression: the attempts of a node that is out of the view must cost no deadline, and there they cost 24 breaches. A burst now restarts the wait for an objection, which is the likely cause.
 
 A packing of the sender's queue indexed an empty span, which the sanitizers stopped after the core had closed. It was taken out again, and is `experiments/unfinished/pack-a-senders-queue.patch`.

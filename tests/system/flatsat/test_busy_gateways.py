@@ -2,9 +2,8 @@
 
 import re
 
-import pytest
 from benches import ON_X86, ONE_GATEWAY, VEHICLE, run_on_bench
-from known import known_breach
+from runs import json_lines
 
 pytestmark = ON_X86
 
@@ -28,18 +27,21 @@ kestrel.run(Busy())"""
     kestrel("check", out / "run")
 
 
-@pytest.mark.known_failure("a computer with a new disk rejoins only after the first chunks of its refill")
 def test_a_computer_that_serves_rejoins_still_writes_its_commands(binary, kestrel, tmp_path):
+    """A life begins only after the node has waited `removal_ms` for a twin's answer."""
     vehicle = VEHICLE.replace("period_ms = 20\ncan_id = 0x201", "period_ms = 8\ncan_id = 0x201")
     script = """start $all; sleep 1
-        for round in 1 2 3 4 5; do stop KILL fc-c; rm -r run/disks/node-02; start fc-c; sleep 0.25; done
+        for life in 2 3 4 5 6; do
+          stop KILL fc-c; rm -r run/disks/node-02; start fc-c; sleep 0.25
+          for i in $(seq 50); do grep -qs '"view"' run/nodes/fc-c/life-$life.jsonl && break; sleep 0.01; done
+        done
         stop KILL $all"""
     out = run_on_bench(binary, tmp_path, script, vehicle)
     kestrel("check", out / "run")
-    rejoins = (out / "fc-c.log").read_text().count("the members are") - 1
-    assert rejoins >= 2
-    with known_breach():
-        assert rejoins >= 5
+    for life in range(2, 7):
+        lines = json_lines((out / f"run/nodes/fc-c/life-{life}.jsonl").read_text())
+        views = [line["t"] for line in lines if line["ev"] == "view"]
+        assert views and views[0] - lines[0]["t"] < 250_000, life
 
 
 def test_a_gateway_is_not_blamed_for_stalls_of_less_than_a_beat(binary, kestrel, history_of, tmp_path):
