@@ -85,6 +85,17 @@ bool ReadBacks::is_unchecked(Length length, Length unheard) const {
          (plan.lacks(Ability::take_back) && transmitter_.line().busy_from() <= heard_at_);
 }
 
+// Those have been let pass, but nothing of their message is delivered yet.
+unsigned ReadBacks::given_parts_before(Length length) const {
+  unsigned parts = 0;
+  for (Length part = before(length); part != 0 && part <= chain_.cleared(); part = before(length = part)) {
+    const bool ends_message = !chain_.has(part - 1) || chain_.position(part) != chain_.position(part - 1);
+    if (ends_message || chain_.count_at(length) != (chain_.count_at(part) + 1) % kCounts) break;
+    if (++parts == (1U << kReadBackBits) / 2) break;
+  }
+  return parts;
+}
+
 [[gnu::noinline]] void ReadBacks::read_back(Length until) {
   StreamId taken = kNoStream;
   Length first = 0;
@@ -99,7 +110,7 @@ bool ReadBacks::is_unchecked(Length length, Length unheard) const {
     }
     taken = chain_.stream_at(first);
     Length last = first;
-    unsigned earlier = 0;
+    unsigned earlier = given_parts_before(first);
     for (Length length = first + 1; length <= until && earlier + 1 < 1U << kReadBackBits; ++length) {
       if (chain_.stream_at(length) != taken || !is_unchecked(length, burst_at_)) continue;
       if (chain_.count_at(length) != (chain_.count_at(last) + 1) % kCounts) break;

@@ -80,6 +80,8 @@ class ReadBacks {
   [[nodiscard]] Length next_unchecked(Length after, Length unheard) const;
   // Likewise, the frame of that one's stream that came before it.
   [[nodiscard]] Length before(Length length) const;
+  // Of the long message that the frame there goes on with.
+  [[nodiscard]] unsigned given_parts_before(Length length) const;
   [[nodiscard]] Length end_of(StreamId stream, unsigned earlier, std::uint32_t print) const;
 
   const Context& context_;
