@@ -42,6 +42,10 @@ A report that holds entries up to the frontier now clears it. That was reasoned 
 
 The two that remain must copy 206 entries in 24 ms. The ideal takes 111 µs for each, and chunks 119.
 
+**On slow stock adapters the head start doubled a rejoin,** from about 80 ms to 130 or more. It lasts 59 ms there, and chunks that go one a millisecond leave the bus idle for the snapshot anyway.
+So a working group gives none if a reaction takes over four frames. Three computers had their disks replaced in turn, in 12 plans of 30 instants each, and every loss was past the limit.
+With the head start 277 runs lost 18,268 messages, and without it 262 lost 15,947. Only logs of 150 ms did better with it.
+
 ## What gained nothing
 
 | change | rare | frequent |

@@ -36,6 +36,8 @@ Its test is `Rush.BeginsASyncBesideTheOneUnderWayOnlyOnADiskThatCan`.
 
 A first page of just the entries that are over 30 ms old took 46 in 1,000 to 45. None was kept: the gains are within the noise, and the early snapshots cost deadlines.
 
+Later tries, and the share of the bus that each late accept would need, are in [accepts-after-an-absence](../../accepts-after-an-absence.md).
+
 **Wrong guess.** The shrunk runs are mostly late by under 2 ms, so small savings seemed enough. But shrinking shortens each fault until the run only just fails. Whole runs are late by up to 160 ms.
 
 **Not tried.** Accepting a message before older ones are safe, which would let a stream's accepted messages have gaps. Pages and snapshots above prompt data, which would break its proofs.

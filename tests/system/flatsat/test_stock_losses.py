@@ -1,8 +1,6 @@
 """Open bugs by which stock adapters lose a healthy member."""
 
-import pytest
 from breaches import failures_in
-from known import HELD_UP, known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 EXCLUDED = "membership/correct-excluded"
@@ -29,14 +27,12 @@ def test_a_leaver_that_the_majority_needs_costs_no_other_computer_its_membership
         assert EXCLUDED not in failures_in(tmp_path / "run")
 
 
-@pytest.mark.known_failure("its last sender is error-passive, and misses the next frame", EXCLUDED, *HELD_UP)
 def test_one_burst_of_50_frames_costs_no_slow_adapter_its_membership(simulate, tmp_path):
     vehicle = stock_vehicle(tmp_path, "abc", 4000, 2000, 30)
     for seed, at_ms in instants(60, 100):
         scenario = write_scenario(tmp_path, 0.35, fault("burst", at_ms, frames=50), seed=seed)
         assert simulate(vehicle, scenario, judged=False)["omissions"] >= 45
-        with known_breach():
-            assert EXCLUDED not in failures_in(tmp_path / "run")
+        assert EXCLUDED not in failures_in(tmp_path / "run")
 
 
 def test_a_burst_that_needs_its_whole_deadline_never_pauses(simulate, tmp_path):

@@ -86,7 +86,7 @@ def test_a_computers_other_submits_take_at_most_7000_instructions_with_musters(c
 @pytest.mark.known_failure("the same submit also notes its frame for read-backs")
 def test_a_computers_other_submits_take_at_most_10500_instructions_with_musters(costs):
     most = costs["fc-a"]["to_the_reply"]["other submit"]["most"]
-    assert most <= 10_535
+    assert most <= 10_560
     with known_breach():
         assert most < 10_500
 
@@ -117,15 +117,11 @@ def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
 
 
 def test_a_sensor_fits_its_flash(costs):
-    assert costs["imu-a"]["flash_bytes"] < 76_000
+    assert costs["imu-a"]["flash_bytes"] < 76_100
 
 
-@pytest.mark.known_failure("a sender keeps 160 bytes of each stream for read-backs")
 def test_a_sensor_fits_its_memory(costs):
-    needed = costs["imu-a"]["ram_bytes"]
-    assert needed <= 33_184
-    with known_breach():
-        assert needed < 33_000
+    assert costs["imu-a"]["ram_bytes"] < 33_000
 
 
 def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):

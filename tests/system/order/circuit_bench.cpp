@@ -130,7 +130,7 @@ MusterResult result_of(const Vgates& circuit) {
 struct Inputs {
   bool last_tick = true;
   bool sends = false;
-  bool present = true;
+  Presence presence{};
   BusSet dominant = 0;
   bool covers = false;
   std::optional<bool> arms{};
@@ -141,7 +141,8 @@ bool compare(Vgates& circuit, const Inputs& in, BusSet driven, BusSet trusted, G
              Gates& model) {
   circuit.last_tick = in.last_tick;
   circuit.transmit = in.sends;
-  circuit.present = in.present;
+  circuit.present = in.presence.present;
+  circuit.stalled_software = in.presence.stalled;
   circuit.dominant = in.dominant;
   circuit.cover_restart = in.covers;
   circuit.arm = in.arms == true;
@@ -193,10 +194,10 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
     std::array<bool, kNodes> sends{};
     std::array<BusSet, kNodes> driven{};
     std::array<unsigned, 2> low{};
-    const bool present = now / 1'000 % 4 != 0;
+    const Presence presence{.present = now / 1'000 % 4 != 0, .stalled = now / 1'000 % 8 == 0};
     for (int node = 0; node < kNodes; ++node) {
       sends[node] = talkers[node].sends() != (node == kTested && dice.one_in(garbles));
-      driven[node] = models[node].drives(sends[node], now, present || node != kTested);
+      driven[node] = models[node].drives(sends[node], now, node == kTested ? presence : Presence{});
       for (int bus = 0; bus < 2; ++bus) low[bus] |= (driven[node] >> bus & 1U) << node;
     }
     for (int bus = 0; bus < 2; ++bus) {
@@ -206,12 +207,12 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
     for (int node = 0; node < kNodes; ++node) {
       Gates& model = models[node];
       const auto dominant = static_cast<BusSet>((low[0] >> node & 1U) | (low[1] >> node & 1U) << 1U);
-      Inputs inputs{last_tick, sends[node], present, dominant, dice.one_in(100)};
+      Inputs inputs{last_tick, sends[node], presence, dominant, dice.one_in(100)};
       if (SLOTS > 0 && dice.one_in(75)) inputs.arms = !dice.one_in(4);
       const BusSet trusted = model.trusted(now);
-      const Gates::Reading reading =
-          last_tick ? model.clock(sends[node], driven[node], dominant, now, present || node != kTested)
-                    : Gates::Reading{model.tick(sends[node], dominant, now)};
+      const Gates::Reading reading = last_tick ? model.clock(sends[node], driven[node], dominant, now,
+                                                             node == kTested ? presence : Presence{})
+                                               : Gates::Reading{model.tick(sends[node], dominant, now)};
       const bool keep = reading.verdict == Verdict::keep;
       if (keep && inputs.covers) model.cover_restart();
       if (inputs.arms) model.muster().arm(*inputs.arms);

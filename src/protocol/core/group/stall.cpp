@@ -89,7 +89,11 @@ Stall::Timeouts Stall::timeouts(const Channel& channel, const Stander& stander) 
   // While the buses keep dying, the others take longer than one call to stand.
   const Nanos latest =
       stander.cut_off_at > stander.stood_at ? stander.stood_at + kStallsForACarry * timing.stall : kLongAgo;
-  return once_heard({stuck, std::min(waited, std::max(latest, at_the_latest(stuck)))}, channel, Stake::vote);
+  // The other members wait for one more call, after any that is still under way.
+  const Nanos leased =
+      stander.lease_ends == kNever ? kNever : stander.lease_ends - call_gap(timing) - timing.confirm / 2;
+  return once_heard({stuck, std::min({waited, leased, std::max(latest, at_the_latest(stuck))})}, channel,
+                    Stake::vote);
 }
 
 }  // namespace kestrel::protocol::core

@@ -40,6 +40,7 @@ class Stall : Planned {
     Nanos news_at = kLongAgo;     // from another that stands
     bool hopeless = false;        // its log can have no majority
     Nanos cut_off_at = kLongAgo;  // and could get no news
+    Nanos lease_ends = kNever;    // if the carry makes no headway
   };
 
   explicit Stall(const Plan& plan) : Planned(plan) {}

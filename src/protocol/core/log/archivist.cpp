@@ -87,6 +87,7 @@ void Archivist::on_ask(Decoded what, const can::Event& event) {
       if (what.is(Format::carry)) served_since_carry_ = 0;
       return;
     case Kind::disk:
+      if (what.is(Format::written)) return scribe.on_written(event.frame);
       return journal.on_announcement(what.owner, event, node_.disk_seats());
     case Kind::anchor:
       refiller.on_rejoin();
@@ -216,9 +217,11 @@ bool Archivist::lends_mailbox() const {
 
 void Archivist::want(Timers& timers, bool snapshot_passes) {
   const bool mends = node_.has_log() && !(refiller.lost() && refiller.sprints());
-  if (mends) {
-    const SeatSet others = node_.disk_seats() & ~seat_bit(context_.seat);
-    timers.add(mender.poll(others, scribe.end(), is_disk_needed()));
+  if (mends) timers.add(mender.poll(other_disks(), scribe.end(), is_disk_needed()));
+  if (tells_what_is_written() && is_whole() && !scribe.withholds() && scribe.end() > told_written_)
+      [[unlikely]] {
+    told_written_ = scribe.end();
+    node_.transmitter.want({Kind::disk, kWritten.size}, scribe.tell_written());
   }
   // One that is not hushed has a group, which is the usual and the quickest answer.
   const bool hushed = context_.now >= node_.hushed_from();

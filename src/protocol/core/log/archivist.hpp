@@ -54,8 +54,15 @@ class Archivist {
   }
   // The other disks may be too few to accept a message.
   [[nodiscard]] bool is_disk_needed() const {
-    return journal.brisk() ||
-           std::popcount<SeatSet>(node_.disk_seats() & ~seat_bit(context_.seat)) <= context_.plan.crashes;
+    return journal.brisk() || std::popcount(other_disks()) <= context_.plan.crashes;
+  }
+  [[nodiscard]] bool makes_up_for_failing_disks() const {
+    return journal.some_disk_fails() && !journal.failing() &&
+           std::popcount<SeatSet>(other_disks() & ~journal.failing_disks()) <= context_.plan.crashes;
+  }
+  // It is the last member. The other voters may write only what another disk has had.
+  [[nodiscard]] bool tells_what_is_written() const {
+    return node_.view_seats == seat_bit(context_.seat) && context_.plan.seats() > 1 && node_.is_member();
   }
   [[nodiscard]] Lister lister() const;
   [[nodiscard]] Shortfall shortfall() const;
@@ -85,6 +92,7 @@ class Archivist {
                      (founder_.hears_majority() || journal.blank())};
   }
   [[nodiscard]] bool lends_mailbox() const;
+  [[nodiscard]] SeatSet other_disks() const { return node_.disk_seats() & ~seat_bit(context_.seat); }
   [[nodiscard]] NodeSet members() const { return node_.view & node_.machine.roster().staying(); }
   // Those that are members if the log says so. A carry leaves voters that have given their membership up, and
   // their vouches outrank their goodbyes. But goodbyes outrank a snapshot.
@@ -109,6 +117,7 @@ class Archivist {
   Scrubber scrubber_{context_};
   SeatSet served_since_carry_ = 0;  // a snapshot
   Nanos heirs_until_ = kLongAgo;
+  Position told_written_ = 0;
   Position last_admission_ = 0;  // of any computer
 };
 

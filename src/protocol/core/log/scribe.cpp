@@ -37,7 +37,19 @@ void Scribe::on_sign_of(NodeId node, NodeSet members, Nanos at, bool vouch) {
     audience_.on_sign_of(node, at);
   if (!membership_.leaves()) return;
   witnesses_ &= members;
-  if (contains(witnesses_, node) && at >= given_at_ + context_.timing.lull) witnessed_ = given_;
+  if (contains(witnesses_, node) && at >= given_at_ + context_.timing.lull)
+    witnessed_ = std::max(witnessed_, given_);
+}
+
+can::Frame Scribe::tell_written() const {
+  return kWritten.frame(context_.plan.id(Kind::disk, context_.seat), end(), hash(frontier_.first(), end()));
+}
+
+void Scribe::on_written(const can::Frame& frame) {
+  if (!membership_.has_log()) return;
+  const Position end =
+      latest_with(chain_.position(chain_.length()), kWritten.value(frame), kWritten.value_bits);
+  if (kWritten.fits(frame, hash(frontier_.first(), end))) witnessed_ = std::max(witnessed_, end);
 }
 
 void Scribe::write_withheld(bool overdue, bool needed, NodeSet members) {

@@ -2,6 +2,7 @@
 //
 // A message must reach an application before it reaches a disk, or it could be accepted although every member
 // has given the log up. So what this computer has not delivered is *withheld* until another disk has had it.
+// The last member among the computers tells of that at once, since one crash could undo its writes.
 // A leaver's disk may be needed for good, so it also goes by the next frame of a *witness*: a node that
 // has been a member since before those entries were given. A view waits only if it may have had no Audience.
 //
@@ -39,6 +40,9 @@ class Scribe {
   void on_entries(Position first, std::span<const Entry> entries);
   // That node has vouched for this log, or sent data, a pulse or a life-sign. `members`: as the log has them.
   void on_sign_of(NodeId node, NodeSet members, Nanos at, bool vouch = false);
+  // Only if it has written every entry that it has been given, and follows on.
+  [[nodiscard]] can::Frame tell_written() const;
+  void on_written(const can::Frame& frame);
   void on_plea(NodeId node) { audience_.on_plea(node); }
   // Only with a trusted log. `overdue`: it has waited long enough for a hole to be filled. `needed`: the
   // other disks may be too few.
@@ -68,7 +72,7 @@ class Scribe {
   Position held_from_ = 0;                // where this log began, or was carried while it was no member
   Position withheld_from_ = kNoPosition;  // this log's entries from there on are not on its disk
   Position admitted_at_ = 0;
-  // Of a leaver: a member has delivered the entries below the first, and is yet to show that of the second.
+  // A member has delivered the entries below the first, and is yet to show that of the second.
   Position witnessed_ = 0;
   Position given_ = 0;
   Nanos given_at_{};
