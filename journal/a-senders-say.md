@@ -10,11 +10,22 @@ A build with a switch for each cure showed which one each input needs.
 | input in `tests/cured_bugs` | probes | cause | cure |
 | --- | --- | --- | --- |
 | `misread-as-a-computers-own` | 21 | A node that disowns a frame, or is cut off, holds back before anybody has objected. It counted the calm vouches of that round as assents, and kept them after the objection. | An objection voids the calm vouches before it. |
-| `misreading-carried-after-an-outage`, and Fd 90062 | 2 | The sender had heard no vouch that differed, and its testimony did not reach back 20 frames. So the carrier went by the readers. | A sender with so many unconfirmed frames vetoes at the question. |
+| `misreading-carried-after-an-outage`, and Fd 90062 | 2 | The sender had heard no vouch that differed, and its testimony did not reach back 20 frames. So the carrier went by the readers. | A sender with so many unconfirmed frames vetoes when a question names it. |
 | `sender-gives-up-after-an-outage` | 1 | It had doubted its log during the outage. The time to give up had passed when the first vouch made a majority audible. | A sender keeps its log until that has had a fair chance to move. Likewise in a jam, where it gives up only its membership. |
 | `babbler-ignores-an-objection` | 1 | A computer is not told of its own babbled vouch, and the flush hid the gap. So the objection seemed to answer no vouch. | Any mishap of the controller is a break in the line. |
 | `roll-call-outlasts-the-wait` | 1 | The fourth error made the gates hold a roll call, which takes up to 90 bits where an error frame takes 40. The readers' wait ended before the objection had passed. | After more than k losses in a window, the wait allows for one. |
 | `veto-missed-after-a-split` | seed 40051 | Most computers saw a burst while the veto passed on the sender's side. | After an objection and a burst, a computer reads back every open frame. |
+
+## What fresh probes then found
+
+With those cures, seed 90000 gave none of 52,650. The unused seed 130000 gave five, in a run that was cut short after about 45,000. The build before delivers all five too.
+
+| input | cause | cure |
+| --- | --- | --- |
+| `named-sender-has-nothing-to-list` | A reply was read as a message. Its sender had no data frame to list, so it gave no answer, and the carrier took it for dead. | It too vetoes when it is named. |
+| `veto-comes-after-a-first-part`, and Fd 130037 | A split kept a vouch from the sender, so a long message's first part had its assents before the veto. The read-back began after that part. | It begins with the message. |
+| `cut-reader-waives-the-veto` | A computer missed the objection and delivered. Its own later objection counted as having heard one, so it waived the sender's veto. | **None.** To count only an objection in a round changed nothing, since a longer vouch had begun the next. A waiver could name every sender since the veto's place. |
+| `stock-sender-misses-a-read-back` | An outage left the sender error-passive and out of step while both read-backs passed. | **None.** The computers could read back again after an idle bus. |
 
 ## Options that lost
 
@@ -23,6 +34,7 @@ A build with a switch for each cure showed which one each input needs.
 | A node counts no calm vouch while it has a veto to send. | One line, which stops the same deliveries in the first row. It leaves the computer that was cut off, so we voided the vouches instead. |
 | Every error allows for a roll call. | It closes the case whole. But `six-nodes` went from a bound of 1.90 ms to 2.00, the manual's table of what can be proved changed, and a stored run passed its ceiling. So a roll call after few losses stays open. |
 | Read back after any burst in a dispute. | Most such disputes are begun by the burst itself, and have no veto to miss. With a reaction of 1.2 ms, 6 of 40 runs excluded a correct node, for 1. |
+| A sender with a backlog vetoes at any question. | On `flickering-buses`, 400 seeds had 132 restarts, against 119 if it must be named and 97 before either. That is hardly more than chance, but the narrower rule cures the same inputs. On 800 further seeds it has 203, for 195. |
 | The sender repeats a veto that had failed. | Not built. Its repeat can fall into the same burst. |
 
 ## Wrong guesses
@@ -33,7 +45,9 @@ A build with a switch for each cure showed which one each input needs.
 
 ## Costs
 
-A veto from a sender with a backlog has its open frames read back if the logs differ. On a vehicle with 60 streams and one mailbox, that made one carry 8 ms longer.
+A named sender that vetoes has its open frames read back if the logs differ. While every sender with a backlog vetoed, that made one carry 8 ms longer, on a vehicle with about 60 streams and one mailbox.
+
+Plan 63526 of `paced.py` now loses 31 messages inside the limits, where it lost none. That is chance: fitted afresh to each of 30 other seeds, 18 lost messages before these cures and the refill's, and 15 after.
 
 ## A node that stays bus-off
 

@@ -17,6 +17,8 @@ Each case is the input that showed the mechanism, before and after.
 | A tick's round was put off for the assents to slow data. | 2.10, 1.64 | Only urgent data puts a round off. |
 | After five errors in a row, assents waited for two fillers and took the long form. | 0.25 by arithmetic | One frame wakes the senders. |
 | Two computers came back from a cut with two stale vouches each. | 0.18 by arithmetic | After the first, the others' go. |
+| A computer that had babbled a vouch took the objection for a repeat, and never assented. Two others were down. | 3.67, 1.06 | [A flush is a break in the line.](a-senders-say.md) |
+| All 48 nodes sent one objection, so none acknowledged it. Every computer took that for a cut, and was shy for 4 ms. | 6.39, 1.58 | One that then receives that objection forgets the cut. |
 | A second veto, in two halves | not alone | [Read-backs](read-backs.md) |
 
 The study's patch for the pauses drops shyness altogether. But a computer cannot tell its pause from its babble, which can fork its log, so we kept a short wait.
@@ -24,8 +26,7 @@ The study's patch for the pauses drops shyness altogether. But a computer cannot
 ## Result
 
 With one bus out and the unused seed 7711, 6 of 64 climbs are late at 377cd002: four by under 0.06 ms, and two at 3.67 and 6.39 ms. **The goal of at most four, and none past 2.3 ms, is missed.**
-Those two each have a babbler, two last-bit errors and a cut, and are not traced. The build before these cures takes 3.67 and 8.72 ms on them.
-The machine was too busy to measure the whole bound on that build.
+Those two led to the table's rows on the babbled vouch and the 48 nodes.
 
 ## Left
 
