@@ -251,8 +251,8 @@ The test now waits for each rejoin, and requires all five within 250 ms of their
 
 `test_a_node_that_stays_bus_off_leaves_deadlines_judged` became one too. It is a regression: the attempts of a node that is out of the view must cost no deadline, and there they cost 24 breaches. A burst now restarts the wait for an objection, which is the likely cause.
 
-A packing of the sender's queue indexed an empty span, which the sanitizers stopped after the core had closed. It was taken out again, and is `experiments/unfinished/pack-a-senders-queue.patch`.
-Without it a sensor needs 33,184 bytes of RAM, and 34,016 with long messages. Both are expected failures that keep their old limits.
+A packing of the sender's queue indexed an empty span, which the sanitizers stopped after the core had closed. It was taken out, and went in again once it was mended and the core's unit tests had passed under the sanitizers.
+With it Kestrel-9's sensor fits its 33,000 bytes of RAM. One with long messages needs 33,840, which is 48 over its limit and still an expected failure.
 
 ## Still open
 

@@ -48,7 +48,7 @@ def test_long_messages_need_no_heap_and_act_as_in_the_simulator(long_costs):
 @pytest.mark.known_failure("a sender keeps 160 bytes of each stream for read-backs")
 def test_a_sensor_with_long_messages_fits_33_kib(long_costs):
     needed = long_costs["imu"]["ram_bytes"]
-    assert needed <= 34_016
+    assert needed <= 33_840
     with known_breach():
         assert needed < 33 * 1024
 
