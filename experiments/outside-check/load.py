@@ -152,7 +152,8 @@ class Trial:
             proved, self.flown["spare"] = plan.get("schedulable", False), 1 - plan.get("load", 1)
             self.flown["proved"] = proved or (self.file["name"] == "stock" and not self.flown["awkward"])
         self.save_what_is_known()
-        options = "--out", self.folder / "run", "--cores", self.draw.one_of(1, 1, 1, 2, 3)
+        cores = min(self.draw.one_of(1, 1, 1, 2, 3), self.options.most_cores)
+        options = "--out", self.folder / "run", "--cores", cores
         return [self.kestrel, "run", vehicle, script, *options], faults["duration_s"]
 
     def fly_with_signals(self) -> int:
@@ -196,7 +197,8 @@ class Trial:
         """The same run in another way must tell the programs the same."""
         folder = self.folder
         how = self.draw.one_of(["--keep", 1], ["--eager"], ["--every-bit"], ["--transport", "socket"], [], [])
-        cores = ["--cores", self.draw.one_of(1, 2, 4)] * bool(how and how[-1] != "socket")
+        count = min(self.draw.one_of(1, 2, 4), self.options.most_cores)
+        cores = ["--cores", count] * bool(how and how[-1] != "socket")
         first = diaries.read((folder / "diaries").rename(folder / "first-diaries"))
         (folder / "diaries").mkdir()
         again = (
@@ -289,6 +291,7 @@ def main() -> None:
     parser.add_argument("--sends", type=float, default=1, help="and of a scenario's sends")
     parser.add_argument("--states", type=float, default=1, help="and of a replicated state")
     parser.add_argument("--first-port", type=int, default=11800, help="each worker takes two of 127.0.0.1")
+    parser.add_argument("--most-cores", type=int, default=4, help="of a run: 1 is best on a busy machine")
     parser.add_argument("--keep", action="store_true", help="keep every run's folder")
     options = parser.parse_args()
     options.work.mkdir(parents=True, exist_ok=True)
