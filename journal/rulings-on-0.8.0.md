@@ -254,10 +254,29 @@ The test now waits for each rejoin, and requires all five within 250 ms of their
 A packing of the sender's queue indexed an empty span, which the sanitizers stopped after the core had closed. It was taken out, and went in again once it was mended and the core's unit tests had passed under the sanitizers.
 With it Kestrel-9's sensor fits its 33,000 bytes of RAM. One with long messages needs 33,840, which is 48 over its limit and still an expected failure.
 
+## The last reading
+
+A third model, which wrote none of the product, read the tests and checks that changed after 46202223. It read the diffs, and did not measure the authors' rates again.
+
+| change | ruling and why |
+| --- | --- |
+| Guards against hangs rose from 120 to 600 s to 900 s, and `eventually`'s from 60 s to 300. | Gentler, and refused at first. Paced runs of 600 s that must end early would have passed by running out. Those now last 3,600 s. Granted, since no promise gives these wall times. |
+| A pool's machine is paused from its oldest process down. | As strict. No assertion changed. |
+| The checker matches a reading to the oldest equal frame that its gateway can have kept. | As strict. Distinct frames have one match, and each frame still needs a delivery or a gap. |
+| The examples keep their states with `Replicated`, and `gdb` breaks at another function. | As strict in what the tests assert. |
+| Inputs with wrong bytes moved to `cured_bugs`, and some may now fail other checks beside. | Stricter on wrong bytes, in 40 tries for 1. The other breaches are in tries that had never run. One is a restart of the group in place of wrong bytes, and stays a breach. |
+| A computer that serves rejoins: the 250 ms count from a life's beginning, and not from its launch. | Gentler than 0.7.0's by the 160 ms that a node waits for a twin, and stricter than the marked form. Granted: the sum is under the promised 500 ms. |
+| Paced swaps: plan 63526 is listed as losing 31 messages. | **Gentler, and the loss is inside the limits.** It loses on 18 of 30 seeds before and 15 after, so it had passed by chance. The mark excuses nothing. |
+| Both `slow-start` runs are marked again, for 6 messages. | Gentler. Granted, since they are past a stated limit. 99 of 200 seeds lose before and 103 after, on the first input. The test of that input inside the limits stands. |
+| `harsh.stalled-leaders-10` is listed, for a needless `unknown`. | Gentler. It is chance, at 2 of 30 seeds before and 1 after. It stays a breach. |
+| A sensor's flash may be 76,100 bytes, for 76,000. The guard on a submit with musters is 10,560 instructions, for 10,535. | **Raised limits,** for cures of wrong bytes and needless restarts. |
+| Marks are gone from the paused twin, the node that stays bus-off, swaps beside splits on CAN FD, a burst on stock adapters, a rejoin with 2,000 streams and a sensor's RAM. A refused reading may not be counted twice. | Stricter. |
+| `case.swaps-flickering-buses` is no longer listed. `case.dead-era` left the list and came back, under its old ceiling. | Stricter, and as strict. |
+
 ## Still open
 
 - The rows above that are marked open or refused.
-- Fresh probes still get wrong bytes past a living sender, in one case without a second fault.
+- Fresh probes still get wrong bytes past a living sender, after a second fault.
 - Even with the new rule, a reader that misses the objection and a carry after a backlog can deliver wrong bytes. Neither is shown to need the sender's assent, so both are misses.
 - After a fault, the checker does not notice a gap that is too large.
 - No test shows that a timely delivery ends one node's excuse after crosswise cuts.
@@ -265,4 +284,3 @@ With it Kestrel-9's sensor fits its 33,000 bytes of RAM. One with long messages 
 - A gateway's missing fate or gap is not judged while deadlines are not promised. On stock adapters it is judged only from the first report.
 - The checker sets no time for a state's rebuild, and passes replicas that never come into step.
 - It does not judge whether a replay of chosen streams is complete.
-- [The refill in chunks loses more](#what-other-seeds-showed) on `cuts-starve-the-refill-on-can-fd`.
