@@ -61,3 +61,36 @@ The last three are within chance. Each cures a traced plan, and costs no frame.
 
 After 26 restarts, six replicas' fetches took 98% of the spare time for over a second. Any node's question makes it the turn of all, which forgives the debt.
 A computer's own survey of closed holes asked without waiting for the budget, and so did a node that told its choice of streams. The survey now waits, and a choice opens no turn.
+That run's slowest refill fell from 1,616 to 424 ms. Its replicas are still slow to come into step.
+
+## Results
+
+These are `fresh.py`'s 4,004 seeds from 31000000, on which no choice was made. The last row is commit 1a8d1f1b, which has other changes of the core too.
+
+| | plans | lose | of those, with faults 20,000 bit times apart or more | refuse | miss a deadline | rejoin late | remove late | restart needlessly |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 3,956 | 75 | 20 | 193 | 15 | 8 | 1 | 0 |
+| Now | 3,956 | 19 | 4 | 8 | 1 | 5 | 2 | 2 |
+
+The goal was at most 20 plans, and none with so rare a fault. **The second is missed,** and the first is met only within chance: on the seeds of the last entry, a build without the last two changes lost 23.
+
+With a link of 100 Mbit/s, none of 3,991 plans from seed 32000000 loses a message. A disk that is replaced after ten minutes of Kestrel-9 is then whole in 2.74 s, and no message is late.
+
+## What is still lost
+
+`causes.py` divided the time of each of the 19. None was traced frame by frame.
+
+| fault | plans | where the time went |
+| --- | --- | --- |
+| A computer reboots every 3,000 to 9,000 bit times | 6 | Up to 42% to copies that a crash took before their sync, and up to 35% to chunks that no new disk read. |
+| Cuts or bus-off every 3,000 to 17,000 | 8 | To a dead bus, broken chunks, reports and rejoins. First copies had a third of it at most. |
+| Both buses die every 5,000 | 1 | Data fills all that is left of the bus. |
+| A power cycle in a refill of under 70 entries | 2 | To the outage, and the hellos and reports after it. |
+| A cut every 40,000, and a split every 52,000 | 2 | 35% to second copies in the first. To data, rejoins and questions in the second. |
+
+One earlier loser, seed 12002081, loses in every draw. The power fails 8 ms after the first swap, before any copy has been synced, and the last disk goes 3 ms after it returns.
+
+## Leads
+
+- While the buses keep dying, a refill can get no time at all, although the checker's ideal gets some. Data would have to give way before anything is scarce.
+- A restart of the group after 140 ms takes about 18 ms from a refill that has no slack.

@@ -15,7 +15,7 @@ The judge of gaps now dates a gap by the next delivery, and not by the program's
 | --- | --- |
 | A pool passed jobs that fail on one machine: a sent file lost its age, and `.git` and names that are not UTF-8 had no decoys. | Cured. At 7b5204b1 a decoy still lacked its file's age, and a sent link arrived as a plain file. |
 | With two disks lately old, `fetch_latest` gave a stale, provisional value although every computer was there. | Cured. |
-| After 26 restarts, replies to fetches starve a refill, and no replica is in step 3 s later. Nothing is lost. It is `load.py --seed 24000103 --mixes eras`. | Open, and not shrunk. |
+| After 26 restarts, replies to fetches starve a refill, and no replica is in step 3 s later. Nothing is lost. It is `load.py --seed 24000103 --mixes eras`. | The refill is [mended](copies-in-doubt.md#replies-starved-a-refill). Replicas are still late. |
 | Kestrel's checker asked a gap of a gateway that the view had lost. | Cured. |
 | It blames a refusal after a `send` at time 0, and calls delivered readings lost once a babbler has wrapped their counter (seed 25100099). | Open false alarms. |
 

@@ -94,6 +94,8 @@ A sensor on that disk's side of the split acknowledges its reports, so they pass
 
 ## Leads
 
+[The next entry](copies-in-doubt.md) took up the first three.
+
 - Count no copy on a disk that keeps missing chunks, while a steady disk lacks the entry too.
 - Give the head start at nodes that have no log, if the refill is short.
 - Let an offer hold the sensors' rinses back, as a chunk does. If the first chunk is late, they shut it out and the group restarts.
