@@ -37,3 +37,5 @@ Ten of 2,000 runs of Kestrel-9 from seed 920000000 had a late removal, with all 
 | 1 | One computer, while half of all frames are lost. | Not read. |
 
 The first kind needs every member to keep the lease, and to give up before a stall has passed. That would turn brief faults into restarts, so it was not built. The second needs a quicker carry, such as the early heirs.
+
+The aims were that at most 0.4% of Kestrel-9's runs fail, and 0.6% of classic ones. Both [are missed](../docs/figures.md#random-faults), and late removals are still half of Kestrel-9's failures.
