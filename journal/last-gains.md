@@ -50,3 +50,34 @@ These were found and left.
 - **A small vehicle has more turns after a crash:** 10% more than 0.7.0 for `six-nodes` under `any-vehicle.toml`, and 28% more with a swapped disk. We did not trace them to a rule.
 - **On many cores `check` still uses more processor time and memory** than on one, since each share loads and saves a checker.
 - **`log --from-pos`** takes 0.1 to 0.5 s whatever the range, to open the disks and to read the newest volume of the record.
+
+## The aims
+
+**All six are missed.** [The manual](../docs/speed.md) has the runs of the final core, 1a8d1f1b, beside 0.7.0.
+
+| times as fast as 0.7.0 | aim | on a quiet host | on a busy one |
+| --- | --- | --- | --- |
+| A process per node, one core | 1.25 | 1.16 | 0.90 |
+| Twenty vehicles, four cores | 1.25 | 1.08 | 0.76 |
+| One process, one core | 1.2 | 1.12 | 0.87 |
+| One process, four cores | 1.8 | 1.49 | 1.24 |
+| A process per node, four cores | 1.6 | 1.54 | 1.42 |
+| `adversary` | 1.8 | 1.44 | 1.97 |
+
+The busy comparison came first, and we made the other because of it. The host kept the cores waiting for 26 s in all during its runs of 0.8.0, and for 4 s during those of 0.7.0. In the quiet one that was under 0.1 s for each.
+Only the busy one had C++ programs: 3.99, 6.46 and 6.18 s on one core against 3.68, 4.31 and 4.69, and 2.42, 4.12 and 3.66 s on four against 4.59, 5.91 and 3.57.
+
+The quiet figures are no gain of this entry's changes, which do not touch the mission's hot code. They suggest that the 0.99 to 1.03 of the last comparison were its host's.
+The last cures of the protocol added under 1% to the instructions. The quiet runs cannot show what the searches in the training gain, since `adversary` takes another path with each change of the core.
+
+Against [the baseline](baseline.md) there were two comparisons. In the second, single vehicles of 0.8.0 took up to a third longer than in the quiet runs above, with the same commit, while the host made no core wait. We do not know why.
+
+| times as fast as 40e5d7b | 46202223, before this entry | 1a8d1f1b |
+| --- | --- | --- |
+| A process per node: one core; four | 1.48; 2.12 | 1.06; 1.86 |
+| One process: one core; four | 0.98; 1.47 | 0.75; 1.21 |
+| Twenty vehicles, four cores | 1.80 | 1.70 |
+
+The baseline's `adversary` took 1.9 s in place of 6.0, for its simpler protocol.
+
+Paced fleets were never to be 100 ms behind in a minute. That held in none of six runs, the best of which had 108 ms. They flew 9b8b92ba, before the last cures of the protocol. The interfaces were timed a little earlier still.
