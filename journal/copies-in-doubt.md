@@ -74,7 +74,8 @@ These are `fresh.py`'s 4,004 seeds from 31000000, on which no choice was made. T
 
 The goal was at most 20 plans, and none with so rare a fault. **The second is missed,** and the first is met only within chance: on the seeds of the last entry, a build without the last two changes lost 23.
 
-With a link of 100 Mbit/s, none of 3,991 plans from seed 32000000 loses a message. A disk that is replaced after ten minutes of Kestrel-9 is then whole in 2.74 s, and no message is late.
+With a link of 100 Mbit/s, none of 3,991 plans from seed 32000000 loses a message. A disk that is replaced after ten minutes of Kestrel-9 is then whole in 2.74 s, and no message is late. That is the same with a process for each node.
+After one minute of log, with the link cut halfway, the buses finish the refill in 93 s. `cuts-starve-the-refill-on-can-fd` loses on none of seeds 401 to 1200.
 
 ## What is still lost
 
