@@ -27,6 +27,19 @@ With those cures, seed 90000 gave none of 52,650. The unused seed 130000 gave fi
 | `cut-reader-waives-the-veto` | A computer missed the objection and delivered. Its own later objection counted as having heard one, so it waived the sender's veto. | **None.** To count only an objection in a round changed nothing, since a longer vouch had begun the next. A waiver could name every sender since the veto's place. |
 | `stock-sender-misses-a-read-back` | An outage left the sender error-passive and out of step while both read-backs passed. | **None.** The computers could read back again after an idle bus. |
 
+## Result
+
+**The goal of no wrong bytes in 50,000 fresh probes is missed.** At 1a8d1f1b the unused seed 170000 gives 9 of 52,750, from seven disputes. The build before these cures delivers all nine too.
+We read the frames of four, and did not find their causes.
+
+| probes | what the frames show | in `tests/open_bugs` |
+| --- | --- | --- |
+| 5, of which 4 on CAN FD | A long outage begins in the objection. In the two that we read, the sender is a computer whose next objection fails, and the assents pass before any veto of its own. It may be error-passive, and resting. | `assents-outrun-a-sender-after-an-outage` |
+| 3, of one dispute | With a reaction of 1.2 ms, one error destroys the objection. The frame was read as another node's, which sends no veto among the first 19. | `slow-veto-never-comes` |
+| 1 | After an outage of 10 ms, only computers veto. The frame was read as another node's, which may have given its log up. | `no-veto-after-an-outage` |
+
+Three sets of fresh seeds have given 6, 5 and 7 disputes, so curing them one by one has not been shown to lower that rate. Each is a sender whose silence passed for consent, which only its assent rules out.
+
 ## Options that lost
 
 | option | verdict |

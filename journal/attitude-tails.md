@@ -28,6 +28,10 @@ The study's patch for the pauses drops shyness altogether. But a computer cannot
 With one bus out and the unused seed 7711, 6 of 64 climbs are late at 377cd002: four by under 0.06 ms, and two at 3.67 and 6.39 ms. **The goal of at most four, and none past 2.3 ms, is missed.**
 Those two led to the table's rows on the babbled vouch and the 48 nodes.
 
+At 1a8d1f1b, with the unused seed 8123, again 6 of 64 are late: four by under 0.08 ms, and two at 3.54 and 21.4 ms. **So the goal is still missed.** In the slowest, brief cuts of two computers fork the logs, which takes a carry.
+The build before those two cures takes as long on both, which are in [the leads](../experiments/leads/README.md).
+In the whole bound, with seed 8124, there was time for 16 of the 64 climbs. Of those, 13 are late and 2 over 5 ms, and the slowest takes 7.62 ms. None of them is traced.
+
 ## Left
 
 - **The whole bound.** The slowest climbs now lose five to eight frames, with or without one cut computer, and take 2.0 to 2.2 ms. A receiver then stalls for 2.5 ms, which counts.

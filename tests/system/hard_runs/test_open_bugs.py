@@ -20,6 +20,7 @@ REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "ti
 WRONG = "agreement/not-submitted"
 # The checks that show each bug, and those that may fail beside them.
 BUGS = {
+    "assents-outrun-a-sender-after-an-outage": ([WRONG], []),
     "babbler-claims-a-cable": ([*PUT_OUT, *RESTART], []),
     "babbler-ignores-an-objection": ([WRONG], [*PUT_OUT, *HELD_UP]),
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
@@ -36,6 +37,7 @@ BUGS = {
     "misread-as-a-computers-own": ([WRONG], [*PUT_OUT, "timeliness/refused"]),
     "misreading-carried-after-an-outage": ([WRONG], []),
     "named-sender-has-nothing-to-list": ([WRONG], []),
+    "no-veto-after-an-outage": ([WRONG], []),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
@@ -46,6 +48,7 @@ BUGS = {
     "roll-call-outlasts-the-wait": ([WRONG], ["timeliness/deadline"]),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
     "sender-gives-up-after-an-outage": ([WRONG], []),
+    "slow-veto-never-comes": ([WRONG], ["timeliness/deadline"]),
     "spares-stand-after-a-short-outage": (PUT_OUT, []),
     "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
