@@ -261,6 +261,7 @@ A third model, which wrote none of the product, read the tests and checks that c
 | change | ruling and why |
 | --- | --- |
 | Guards against hangs rose from 120 to 600 s to 900 s, and `eventually`'s from 60 s to 300. | Gentler, and refused at first. Paced runs of 600 s that must end early would have passed by running out. Those now last 3,600 s. Granted, since no promise gives these wall times. |
+| pytest's guard on a whole test rose from 900 s to 1,800. | Gentler in wall time alone. Granted: it is still under those 3,600 s. |
 | A pool's machine is paused from its oldest process down. | As strict. No assertion changed. |
 | The checker matches a reading to the oldest equal frame that its gateway can have kept. | As strict. Distinct frames have one match, and each frame still needs a delivery or a gap. |
 | The examples keep their states with `Replicated`, and `gdb` breaks at another function. | As strict in what the tests assert. |
@@ -268,7 +269,7 @@ A third model, which wrote none of the product, read the tests and checks that c
 | A computer that serves rejoins: the 250 ms count from a life's beginning, and not from its launch. | Gentler than 0.7.0's by the 160 ms that a node waits for a twin, and stricter than the marked form. Granted: the sum is under the promised 500 ms. |
 | Paced swaps: plan 63526 is listed as losing 31 messages. | **Gentler, and the loss is inside the limits.** It loses on 18 of 30 seeds before and 15 after, so it had passed by chance. The mark excuses nothing. |
 | Both `slow-start` runs are marked again, for 6 messages. | Gentler. Granted, since they are past a stated limit. 99 of 200 seeds lose before and 103 after, on the first input. The test of that input inside the limits stands. |
-| `harsh.stalled-leaders-10` is listed, for a needless `unknown`. | Gentler. It is chance, at 2 of 30 seeds before and 1 after. It stays a breach. |
+| `harsh.stalled-leaders-10` is listed, for a needless `unknown`. | Gentler. It was chance, at 2 of 30 seeds before and 1 after. It passes with the last cures, and the listing is gone. |
 | A sensor's flash may be 76,100 bytes, for 76,000. The guard on a submit with musters is 10,560 instructions, for 10,535. | **Raised limits,** for cures of wrong bytes and needless restarts. |
 | Marks are gone from the paused twin, the node that stays bus-off, swaps beside splits on CAN FD, a burst on stock adapters, a rejoin with 2,000 streams and a sensor's RAM. A refused reading may not be counted twice. | Stricter. |
 | `case.swaps-flickering-buses` is no longer listed. `case.dead-era` left the list and came back, under its old ceiling. | Stricter, and as strict. |
