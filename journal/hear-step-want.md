@@ -43,3 +43,10 @@ The files together are longer than before, since each new class has a header and
 - `Heard` by value, and an `optional` to share one function between frames and errors, cost a sensor's frame 60 instructions and 136 bytes of stack on a Cortex-M4.
 - Passing that value to `look_for_log` by reference saves 64 bytes of flash, but keeps it out of registers for every frame: 2.4% of the simulator's instructions.
 - The calls between layers put a computer's longest reply at 7,188 instructions, over its budget of 7,000. `Frontier::stored` searched nine positions twice in that step, and now keeps the highest: 170 fewer. Two values that are needed only without a log or a membership are now worked out only then: 60 fewer.
+
+## The size of the core
+
+`order/`, `group/`, `bus/` and the top of the core had 10,354 lines in 0.7.0, and the aim was a tenth fewer. They have 11,837, before counting what was moved elsewhere, so the aim is missed.
+Assents, read-backs and the membership's cures added more than the layers saved. The floor for claims was not built, and waivers and dismissals remain.
+
+A model that was new to the core was given five changes. From `docs/architecture.md` and the headers, it named the right file for each, as it then judged by reading the sources.
