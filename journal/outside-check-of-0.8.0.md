@@ -4,9 +4,9 @@ A tester, a model that wrote none of the product, used [`experiments/outside-che
 
 ## The last check
 
-`load.py` flew 1,604 runs on real processes at 1a8d1f1b, after the last change to the core. The aim was 2,000, and the machine was too busy for that. One run was past a stated limit.
-The seeds began at 31500000, 31510000, 31600000 and 31610000 with every mix. Another 572, from 31700000 and 31810000, had only 15 of the cheaper mixes. About 50 runs were stopped unjudged when workers were moved.
-They had 13.4 million accepts, 7,217 crashes and 1,407 power cycles.
+`load.py` flew 2,063 runs on real processes at 1a8d1f1b, after the last change to the core. One run was past a stated limit.
+The seeds began at 31500000, 31510000, 31520000, 31600000 and 31610000 with every mix. Of the runs, 693, from 31700000 and 31810000, had only 15 of the cheaper mixes. About 50 runs were stopped unjudged when workers were moved.
+They had 17.5 million accepts, 9,306 crashes and 1,833 power cycles.
 
 - **Nothing accepted was lost, and no wrong bytes were delivered.** The outside judges found no promise broken.
 - **Two runs gave a wrong answer inside the limits,** which only Kestrel's own checker saw. Both are `fetch_latest` on a computer with a stock adapter, and neither answer was provisional. It is the known issue `lagging-computer-gives-an-older-latest`, and is not cured.
@@ -18,9 +18,12 @@ They had 13.4 million accepts, 7,217 crashes and 1,407 power cycles.
 
 The likely cause is that a computer now answers from its own disk, and takes its own log's end for the group's. That was not traced in the code. The outside judge of fetches missed both.
 
-- Kestrel's own checker failed 44 runs, 31 of them on unproved vehicles. The rest of its findings are missed times, refusals, and six of `command-lost`. Of three of those that were read, two had commands that outran their timeout and were told, and in one every command was written, three of them late.
-- One replay stood still to the end, and four runs had an `unknown` that may lack an excuse. They were not traced.
+- Kestrel's own checker failed 60 runs, 46 of them on unproved vehicles. The rest of its findings are missed times, refusals, and seven of `command-lost`. Of three of those that were read, two had commands that outran their timeout and were told, and in one every command was written, three of them late.
+- Two fetches stood still to the end, and five runs had an `unknown` that may lack an excuse. They were not traced.
 - These mixes seldom replace disks at the promised pace beside a repeating fault, so they say little about [the known losses](../docs/known-issues.md#lost-data-and-wrong-answers) there.
+
+Of the 292 checks of earlier bugs, 288 exit 0 on that build. Eight of those gave no verdict on the busy machine, and passed when run again. Three are open as in 0.7.0: two of late accepts, and FMI 3's structural parameters.
+`two-plans-run-at-once-after-a-stall` gives no verdict, and passed on 0.7.0. It kills a flatsat's computer 0.8 s after its launch, which is now before the first accept, probably because of the wait for a twin. A copy that waits 1.2 s finds nothing wrong.
 
 ## Earlier tries
 
