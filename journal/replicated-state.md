@@ -113,8 +113,8 @@ Both changes were measured together, on those 30 swaps, from the power cut to th
 | after | 1.8 s | 2.0 s |
 
 The whole day was then flown again at 83d42d78. The slowest time in each quarter was 2.6, 2.4, 2.5 and 2.6 s, for 3.6, 3.2, 6.5 and 6.5 s before. The simulator's own process still gains 0.9 MB in the day, which we have not traced.
-The final core, 1a8d1f1b, was measured on an overloaded machine. There was time for ten hours of the flight, and for 2,397 of the 3,000 seeds that we meant to sweep. They are in [the figures](../docs/figures.md#replicated-state).
-In six of those runs a replica was out of step at the end with every computer a member. In five the last view was more recent than the promised time.
+The final core, 1a8d1f1b, then flew the whole day too, with 2.8, 2.4, 2.8 and 2.8 s. Its sweep was cut short at 2,397 seeds by an overloaded machine, and 660 more followed from seed 1010000. They are in [the figures](../docs/figures.md#replicated-state).
+In six of the first 2,397 a replica was out of step at the end with every computer a member. In five the last view was more recent than the promised time.
 In seed 1001808 both replicas with a disk had a new one, so each deferred to the other for the whole 5 s of stock adapters. That is what deferring costs. We did not find out whether the older rule would have waited there too.
 
 Two other leads were no such stall. In the outside check's seeds 25100070 and 25000014 a fetch and a rebuild never end, on buses that are 96 to 98% busy. We take them for the known issue `fetch-without-spare-time`, and have not traced them frame by frame.
