@@ -69,6 +69,17 @@ def pin(first: str, breaches: int = 1, /, **worst_us: int) -> Pin:
     return {"breaches": breaches, "worst_us": worst_us, "first": first}
 
 
+def over_tries(tries: list[Failures]) -> Failures:
+    """Of one input that was tried many times. The count is of the tries that fail each check."""
+    merged: Failures = {}
+    for check, one in (pair for failures in tries for pair in failures.items()):
+        total = merged.setdefault(check, pin(one["first"], 0))
+        total["breaches"] += 1
+        for name, time in one["worst_us"].items():
+            total["worst_us"][name] = max(time, total["worst_us"].get(name, 0))
+    return merged
+
+
 def over_limit(name: str, value: int, most: int) -> Failures:
     """For a test's own limit. The figure is a count if `most` is 0, or else a time in µs."""
     if value <= most:

@@ -41,6 +41,28 @@ struct Target {
   NodeId taken_for = kNoNode;  // the sender of the stream that it is read as
 };
 
+// A frame that passes the same checks, with other bytes or another claim.
+inline can::AnyFrame varied(const protocol::core::StreamPlan& stream, can::AnyFrame frame,
+                            vehicle::Random& random) {
+  namespace core = protocol::core;
+  const can::Frame head =
+      stream.fd() ? core::folded(frame.view().head(), frame.data.data()) : frame.view().head();
+  core::Part part;
+  while (part.count < core::kCounts && !read_part(stream, head, part)) ++part.count;
+  if (part.is_long && random.chance(0.3)) {
+    part.stamp = static_cast<std::uint16_t>(random.below(1U << core::stamp_bits(stream)));
+  } else if (stream.check_size == 0 && !stream.fd()) {
+    part.word = core::low_bits(random.next(), 8 * stream.part_size);
+  }
+  const can::Frame other = part.is_long ? long_frame(stream, part) : short_frame(stream, part);
+  if (!stream.fd()) return can::AnyFrame(other);
+  std::vector<std::uint8_t> bytes(frame.size() - core::kSealBytes);
+  read_payload(stream, part, frame.view().payload(), bytes);
+  if (!bytes.empty()) bytes[0] = static_cast<std::uint8_t>(random.next());
+  frame.id = with_payload(stream, part, other, bytes, std::span(frame.data).first(frame.size())).id;
+  return frame;
+}
+
 // The frames of a run, which a misreading can be aimed at.
 class Aims {
  public:
@@ -82,27 +104,6 @@ class Aims {
   }
 
  private:
-  static can::AnyFrame varied(const protocol::core::StreamPlan& stream, can::AnyFrame frame,
-                              vehicle::Random& random) {
-    namespace core = protocol::core;
-    const can::Frame head =
-        stream.fd() ? core::folded(frame.view().head(), frame.data.data()) : frame.view().head();
-    core::Part part;
-    while (part.count < core::kCounts && !read_part(stream, head, part)) ++part.count;
-    if (part.is_long && random.chance(0.3)) {
-      part.stamp = static_cast<std::uint16_t>(random.below(1U << core::stamp_bits(stream)));
-    } else if (stream.check_size == 0 && !stream.fd()) {
-      part.word = core::low_bits(random.next(), 8 * stream.part_size);
-    }
-    const can::Frame other = part.is_long ? long_frame(stream, part) : short_frame(stream, part);
-    if (!stream.fd()) return can::AnyFrame(other);
-    std::vector<std::uint8_t> bytes(frame.size() - core::kSealBytes);
-    read_payload(stream, part, frame.view().payload(), bytes);
-    if (!bytes.empty()) bytes[0] = static_cast<std::uint8_t>(random.next());
-    frame.id = with_payload(stream, part, other, bytes, std::span(frame.data).first(frame.size())).id;
-    return frame;
-  }
-
   deploy::CoreLayout layout_;
   std::vector<record::Attempt> frames_;
 };

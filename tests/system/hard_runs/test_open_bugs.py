@@ -7,7 +7,7 @@ Any change on the wire can spare one run by chance, so each is also tried with o
 import tomllib
 
 import pytest
-from breaches import failures_in
+from breaches import failures_in, over_tries
 from cases import to_toml
 from inputs import TESTS
 from known import HELD_UP, known_breach
@@ -17,14 +17,10 @@ LATE = *HELD_UP, "recovery/deadline", "recovery/flagged-late", "recovery/refused
 PUT_OUT = "membership/correct-excluded", "membership/correct-removed"
 RESTART = "order/needless-restart", "no_silent_failure/needless-unknown"
 REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "timeliness/accept-time"
-WRONG = "agreement/not-submitted"
 # The checks that show each bug, and those that may fail beside them.
 BUGS = {
-    "assents-outrun-a-sender-after-an-outage": ([WRONG], []),
     "babbler-claims-a-cable": ([*PUT_OUT, *RESTART], []),
-    "babbler-ignores-an-objection": ([WRONG], [*PUT_OUT, *HELD_UP]),
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
-    "cut-reader-waives-the-veto": ([WRONG], []),
     "faults-on-a-nearly-full-bus": (LATE, []),
     "fd-plan-does-not-fit": (LATE, []),
     "fruitless-carry-holds-a-removal": ([REMOVAL], []),
@@ -34,10 +30,6 @@ BUGS = {
     "leaver-adds-up-old-hellos": (RESTART, []),
     "lost-entry-stops-accepts": ([ACCEPT, "recovery/accept-time"], [*LATE, *PUT_OUT, *RESTART, REJOIN]),
     "members-fail-as-they-deliver": (RESTART, PUT_OUT),
-    "misread-as-a-computers-own": ([WRONG], [*PUT_OUT, "timeliness/refused"]),
-    "misreading-carried-after-an-outage": ([WRONG], []),
-    "named-sender-has-nothing-to-list": ([WRONG], []),
-    "no-veto-after-an-outage": ([WRONG], []),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
@@ -45,10 +37,7 @@ BUGS = {
     "removal-after-a-mended-cut": ([REMOVAL], []),
     "removal-behind-a-carry": ([REMOVAL], []),
     "removal-while-computers-stall": ([REMOVAL], PUT_OUT),
-    "roll-call-outlasts-the-wait": ([WRONG], ["timeliness/deadline"]),
     "second-babbler-delays-urgent-messages": (HELD_UP, [ACCEPT]),
-    "sender-gives-up-after-an-outage": ([WRONG], []),
-    "slow-veto-never-comes": ([WRONG], ["timeliness/deadline"]),
     "spares-stand-after-a-short-outage": (PUT_OUT, []),
     "split-excludes-a-healthy-node": (PUT_OUT, []),
     "stock-babble-puts-off-a-restart": (RESTART, PUT_OUT),
@@ -58,12 +47,9 @@ BUGS = {
     "stock-fork-outlasts-its-excuse": (RESTART, [*PUT_OUT, REMOVAL]),
     "stock-refill-beside-a-failing-disk": (HELD_UP, []),
     "stock-refill-is-late": (["recovery/refill-time"], []),
-    "stock-sender-misses-a-read-back": ([WRONG], []),
     "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "time-source-dies-at-a-founding": ([REJOIN], []),
-    "veto-comes-after-a-first-part": ([WRONG], [*PUT_OUT, *RESTART, "timeliness/refused"]),
-    "veto-missed-after-a-split": ([WRONG], [*HELD_UP, "membership/correct-excluded"]),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }
@@ -95,10 +81,13 @@ def test_no_seed_or_instant_shows_the_bug(simulate, tmp_path, name):
 
 
 @pytest.mark.parametrize("name", [folder.name for folder in sorted((TESTS / "cured_bugs").iterdir())])
-def test_no_seed_or_instant_brings_the_bug_back(simulate, tmp_path, name):
+def test_no_seed_or_instant_brings_the_bug_back(simulate, expect_known, tmp_path, name):
+    tries = []
     for shown in signs_in_each_try(simulate, tmp_path, TESTS / "cured_bugs" / name):
         assert not shown
-        assert failures_in(tmp_path / "run").keys() <= set(BUGS[name][1])
+        tries.append(failures_in(tmp_path / "run"))
+        assert tries[-1].keys() <= set(BUGS[name][1])
+    expect_known("cured", {name: over_tries(tries)})
 
 
 def test_the_campaign_of_the_flatsats_walkthrough_meets_none(kestrel, root, tmp_path):

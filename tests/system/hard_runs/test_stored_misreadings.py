@@ -1,0 +1,56 @@
+"""Misreadings that were once delivered, or still are. Each try aims afresh, and must hit."""
+
+import tomllib
+
+import pytest
+from breaches import failures_in, over_tries
+from cases import to_toml
+from known import HELD_UP, known_breach
+from misreadings import AIMS, FOLDER, aimed_scenarios
+
+WRONG = "agreement/not-submitted"
+# What the second fault may cost in an open bug's tries. A cured one's costs are in known_failures.toml.
+COSTS = (
+    *HELD_UP,
+    "membership/correct-excluded",
+    "order/needless-restart",
+    "no_silent_failure/needless-unknown",
+)
+OPEN = [
+    pytest.param(name, marks=pytest.mark.known_failure(name, WRONG, *COSTS))
+    for name, aim in AIMS.items()
+    if aim.get("open")
+]
+
+
+@pytest.fixture
+def tries(simulate, history_of, binary, tmp_path):
+    """tries(NAME) flies each try, and gives its seed and the checks that it failed."""
+
+    def fly(name):
+        vehicle, file = FOLDER / f"{name}.toml", tmp_path / "scenario.toml"
+        # A record does not say whether an FD frame has passed its checks.
+        hit = "misled" if "data_bitrate" in tomllib.loads(vehicle.read_text()) else "garbled"
+        for scenario in aimed_scenarios(binary, name, file):
+            file.write_text(to_toml(scenario))
+            simulate(vehicle, file, judged=False)
+            history = history_of(tmp_path / "run", "--event", "fault")
+            assert hit in {line.get("kind") for line in history}, "the flips have missed"
+            yield scenario["seed"], failures_in(tmp_path / "run")
+
+    return fly
+
+
+@pytest.mark.parametrize("name", OPEN)
+def test_no_try_delivers_wrong_bytes(tries, name):
+    wrong_seeds = [seed for seed, failed in tries(name) if WRONG in failed]
+    assert AIMS[name]["open"] == "any seed" or AIMS[name]["seed"] not in wrong_seeds
+    with known_breach():
+        assert not wrong_seeds
+
+
+@pytest.mark.parametrize("name", [name for name, aim in AIMS.items() if not aim.get("open")])
+def test_no_try_delivers_wrong_bytes_again(tries, expect_known, name):
+    failures = [failed for _, failed in tries(name)]
+    assert sum(WRONG in failed for failed in failures) == 0
+    expect_known("misread", {name: over_tries(failures)})
