@@ -37,7 +37,8 @@ std::string first_beaten(const vehicle::Vehicle& vehicle, const verify::Verdict&
                ? std::string{}
                : fmt::format("{} took {} us, against {} us", what, found.count() / 1e3, most.count() / 1e3);
   };
-  std::string beaten = bounds.removal ? words("a removal", verdict.max_owed_removal, *bounds.removal) : "";
+  std::string beaten =
+      bounds.removal ? words("a removal", verdict.max_removal_within_bound, *bounds.removal) : "";
   for (StreamId id = 0; beaten.empty() && id < vehicle.streams.size(); ++id)
     beaten = words(vehicle.streams[id].name, verdict.streams[id].worst_within_bound, bounds.streams[id]);
   return beaten;
@@ -58,7 +59,8 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   const auto at_power_on =
       std::ranges::count(trial.scenario.faults, vehicle::kAtPowerOn, &vehicle::Fault::at);
   for (record::Fault& fault : tape.faults | std::views::take(at_power_on)) fault.at = trial.power_on;
-  if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
+  // The product's own reaction may take a run out of the bound, so all that was within it still counts.
+  if (!budget.covers(tape.faults, tape.views)) return trial;
   const bool in_model = budget.in_model(trial.scenario);
   if (!in_model && !budget.whole_bound) return trial;
   trial.violations = verdict.violations();
@@ -66,8 +68,8 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
     trial.from = verdict.latency[*target.class_index].worst_within_bound_from;
-  } else if (verdict.max_owed_removal > Nanos{0}) {
-    trial.worst = verdict.max_owed_removal;
+  } else if (verdict.max_removal_within_bound > Nanos{0}) {
+    trial.worst = verdict.max_removal_within_bound;
     // Of the failures, the one that began nearest to that long before a view.
     Nanos least = kNever;
     for (const record::Fault& fault : tape.faults) {

@@ -18,7 +18,7 @@ struct Target {
 
 struct Trial {
   vehicle::Scenario scenario;
-  Nanos worst{};  // as the checker measured it; 0 if the run left the bound or the budget
+  Nanos worst{};  // within the bound, as the checker measured it; 0 if the run left the budget
   std::uint64_t violations = 0;
   std::string beaten{};  // a bound that it beat, in words
   Nanos from{};          // the stretch in which that time was spent

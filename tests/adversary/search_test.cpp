@@ -208,6 +208,19 @@ TEST(Adversary, AComputerThatIsDeadAtPowerOnIsNoneOfTheFailedNodes) {
   EXPECT_EQ(worst(0ms, std::nullopt), 0us);
 }
 
+TEST(Adversary, KeepsWhatWasWithinTheBoundOfARunThatLeavesIt) {
+  const auto vehicle = load("six-nodes", 1, 1);
+  const Budget budget{.faults = {1, 1, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  sim::Job job{vehicle, {.duration = 60ms, .faults = {{.at = 10ms, .node = 2}, {.at = 50ms, .node = 1}}}};
+  const verify::Verdict verdict = sim::run_in_memory(job, {});
+  ASSERT_LT(verdict.share_within_bound, 1);
+  EXPECT_GT(verdict.latency[0].worst_within_bound, 500us);
+  EXPECT_EQ(run_trial(job, *deployment, {0}, budget).worst, verdict.latency[0].worst_within_bound);
+  EXPECT_GT(verdict.max_removal_within_bound, 1ms);
+  EXPECT_EQ(run_trial(job, *deployment, {}, budget).worst, verdict.max_removal_within_bound);
+}
+
 TEST(Adversary, BringsAnAbsentComputerBackJustBeforeTheSlowestMessage) {
   const auto vehicle = load("six-nodes", 1, 1);
   const Budget budget{.faults = {0, 0, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
