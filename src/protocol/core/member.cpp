@@ -52,6 +52,7 @@ Member::Founding Member::on_founding(const can::Event& event) {
 }
 
 void Member::on_step(const Heard& heard) {
+  if (heard.step.taken) read_index_.on_taken(node_.chain, heard.event.at);
   if (heard.what.kind == Kind::disk) fetcher.accept_safe();
   if (heard.carries && heard.what.is(Format::carry)) life_signs.on_carry();
   if (heard.stewards != 0) fetcher.start_over(heard.stewards);
@@ -62,6 +63,7 @@ void Member::on_log(Position safe) {
   joiner.reset();
   node_.frontier.learn({node_.machine.first_position(), safe});
   fetcher.start_over(kAllSeats);
+  read_index_.on_log();
   draw_nonce();
 }
 
@@ -216,7 +218,8 @@ Nanos Member::want(Consent consent) {
     next = joiner.poll();
   }
   if (node_.trusted() && !fetcher.idle())
-    next = std::min(next, fetcher.poll(node_.disk_seats(), node_.chain.given(), membership.seen_removed()));
+    next = std::min(next, fetcher.poll(node_.disk_seats(), node_.chain.given(), membership.seen_removed(),
+                                       read_index_.is_given(node_.chain)));
   tell_excluded();
   return membership.leaves() ? std::min(next, tell_left(consent.leave)) : next;
 }
@@ -225,6 +228,12 @@ void Member::submit(Nanos since, StreamId stream, Serial serial, ByteSpan data) 
   VehicleTime then = node_.clock.read(context_.now);
   then.now -= context_.now - since;
   node_.outbox.submit(stream, serial, data, since, then);
+}
+
+bool Member::fetch(Query query, Range range) {
+  if (!fetcher.fetch(query, range)) return false;
+  read_index_.begin(context_.now);
+  return true;
 }
 
 void Member::stop() {

@@ -8,6 +8,7 @@
 #include "protocol/core/group/life_signs.hpp"
 #include "protocol/core/group/rinse.hpp"
 #include "protocol/core/log/fetcher.hpp"
+#include "protocol/core/log/read_index.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -42,6 +43,8 @@ class Member {
   // With a new nonce, since a guardian would hold back a goodbye that is like its last.
   void withdraw_request();
   void submit(Nanos since, StreamId stream, Serial serial, ByteSpan data);
+  // False if it is fetching already.
+  bool fetch(Query query, Range range);
   void stop();
 
   // It has nothing to do about its membership, and so needs no Consent.
@@ -78,6 +81,7 @@ class Member {
   Context& context_ = node_.context;
   NodeSet elders_ = 0;
   BabbleWatch babble_watch_;
+  ReadIndex read_index_;     // of the last fetch
   std::uint32_t nonce_ = 0;  // for its next request to join
 };
 

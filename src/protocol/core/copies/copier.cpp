@@ -75,9 +75,12 @@ void Copier::on_plea(Seat seat) {
   reporter_.on_plea(seat);
 }
 
-void Copier::on_reply(Seat seat) {
-  // A computer that sends a list or a reply does not send a chunk at the same time.
-  if (!flow_.flows || seat == flow_.server) flow_.forget_silence();
+// A computer that sends a page does not send a chunk at the same time. But applications may fetch without
+// end, so their pages only interrupt the wait for chunks.
+void Copier::on_reply(IdUse use, const can::Frame& frame) {
+  if (flow_.flows && use.owner != flow_.server) return;
+  if (use.kind == Kind::reply && context_.budget.is_fetching()) return flow_.on_other_page(is_head(frame));
+  flow_.forget_silence();
 }
 
 void Copier::begin(Seat seat, Range offered, SeatSet without) {

@@ -41,7 +41,7 @@ class Copier {
   // `needless`: this disk had all of it.
   void on_chunk(Seat seat, Range range, bool needless);
   // A frame of any page.
-  void on_reply(Seat seat);
+  void on_reply(IdUse use, const can::Frame& frame);
   void on_silence(Nanos time) { flow_.on_silence(time); }
   // `alarm`: by the table, of which it may have only a `part`. `lists_come`: a round is open. Returns when to
   // call again.

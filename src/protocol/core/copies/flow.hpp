@@ -21,14 +21,16 @@ class Flow {
   // An offer, or a frame of a chunk.
   void on_heard() {
     heard_at_ = context_.now;
-    silence_ = {};
+    forget_silence();
   }
   // A report or an offer, which the frames of chunks must pay for.
   void on_steering() { debt_ = std::min(debt_ + kSteeringCost, kMostDebt); }
   void on_chunk_frame() { debt_ = std::max(debt_ - 1, 0); }
   // Time that a chunk or an offer could have had.
   void on_silence(Nanos time) { silence_ += time; }
-  void forget_silence() { silence_ = {}; }
+  void forget_silence() { silence_ = before_page_ = {}; }
+  // A frame of a page that has no part in the refill. No chunk could have passed since its head.
+  void on_other_page(bool is_head) { is_head ? before_page_ = silence_ : silence_ = before_page_; }
 
   [[nodiscard]] bool sends() const { return flows && server == context_.seat; }
   [[nodiscard]] bool is_known() const { return scarcity != kUnknown; }
@@ -77,7 +79,8 @@ class Flow {
   const Line& line_;
   Nanos heard_at_{};
   Nanos silence_{};
-  int debt_ = 0;  // in frames of chunks
+  Nanos before_page_{};  // of that, before the last such page
+  int debt_ = 0;         // in frames of chunks
 };
 
 }  // namespace kestrel::protocol::core

@@ -35,9 +35,10 @@ bool Courier::divert(Trip& trip, SeatSet heard) {
   const std::optional<Ask> ask = open_ask(trip);
   if (!ask || (heard & seat_bit(ask->server)) == 0 || context_.now < rests_until_) return false;
   transmitter_.cancel(trip.tag());
-  // On a slow link the Replayer may lose patience first. Any disk's entries will do.
+  // On a slow link the asker may lose patience first, which must not renew the tries. Any disk's entries
+  // will do.
   if (trip.stage == Stage::asking && trip.ask.query == ask->query && trip.ask.from == ask->from &&
-      (ask->query == Query::entries || ask->query == Query::chosen))
+      (ask->query == Query::entries || ask->query == Query::chosen || trip.ask.server == ask->server))
     return false;
   trip.ask = *ask;
   trip.serial = serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);

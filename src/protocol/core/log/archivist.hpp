@@ -64,6 +64,8 @@ class Archivist {
   [[nodiscard]] bool tells_what_is_written() const {
     return node_.view_seats == seat_bit(context_.seat) && context_.plan.seats() > 1 && node_.is_member();
   }
+  // Its question may be waiting for the refill to leave the bus idle.
+  [[nodiscard]] bool owes_survey() const { return closer_.has_work(); }
   [[nodiscard]] Lister lister() const;
   [[nodiscard]] Shortfall shortfall() const;
 
