@@ -24,20 +24,28 @@ class Machine final : public node::Machine {
     require_that_it_ran("apply", apply_(make_message_(position, input)));
   }
   [[nodiscard]] std::size_t save(std::span<std::uint8_t> image) const override {
-    const pybind11::bytes saved = target_.attr("_save")();
-    const std::string_view bytes = saved;
-    if (bytes.size() <= image.size()) std::ranges::copy(bytes, image.begin());
-    return bytes.size();
+    return copy(target_.attr("_save")(), image);
   }
   [[nodiscard]] bool load(ByteSpan image) override {
-    reset();
-    target_.attr("_load")(pybind11::bytes(reinterpret_cast<const char*>(image.data()), image.size()));
+    apply_ = target_.attr("_load")(bytes_of(image));
     return true;
+  }
+  [[nodiscard]] std::optional<std::size_t> save_again(ByteSpan image,
+                                                      std::span<std::uint8_t> again) override {
+    return copy(target_.attr("_save_again")(bytes_of(image)), again);
   }
   void on_in_step(node::Position position) override { call("on_in_step", position); }
   void on_out_of_step() override { call("on_out_of_step"); }
   void on_doubt(node::Position from) override { call("on_doubt", from); }
 
+  static pybind11::bytes bytes_of(ByteSpan image) {
+    return {reinterpret_cast<const char*>(image.data()), image.size()};
+  }
+  static std::size_t copy(const pybind11::bytes& saved, std::span<std::uint8_t> image) {
+    const std::string_view bytes = saved;
+    if (bytes.size() <= image.size()) std::ranges::copy(bytes, image.begin());
+    return bytes.size();
+  }
   void call(const char* method, auto... arguments) {
     on_call_();
     target_.attr("_in_step") = is_in_step();

@@ -1,30 +1,10 @@
 """Replicated state for a program in Python. docs/state.md is its manual."""
 
-import marshal
 from collections.abc import Callable
 from typing import Generic, Protocol, TypeVar
 
+from kestrel import _images
 from kestrel.application import Application, Message
-
-# The last format in which equal values give equal bytes, whichever objects they share.
-_IMAGE_FORMAT = 2
-_PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes})
-
-
-def _require_plain(value: object, path: str, seen: dict[int, str]) -> None:
-    """Raises TypeError unless that value would come back from an image just as it is."""
-    if type(value) in _PLAIN:
-        return
-    advice = "Use another, or give the state save() and load(image)."
-    if not isinstance(value, (tuple, list, dict, set, frozenset)) or type(value).__module__ != "builtins":
-        raise TypeError(f"{path} is a {type(value).__name__}, which cannot be saved as it is. {advice}")
-    if isinstance(value, (list, dict, set)) and (first := seen.setdefault(id(value), path)) is not path:
-        raise TypeError(f"{path} is the same object as {first}, and would be loaded as a copy. {advice}")
-    if isinstance(value, dict):
-        _require_plain(tuple(value), f"a key of {path}", seen)
-    for key, item in value.items() if isinstance(value, dict) else enumerate(value):
-        if type(item) not in _PLAIN:
-            _require_plain(item, f"{path}[{key!r}]", seen)
 
 
 class _Applies(Protocol):
@@ -40,12 +20,12 @@ class StateMachine(Generic[State]):
 
     The state's `apply(message)` may read only the message and the state, and change only the state. Its
     attributes must be numbers, strings, bytes, None, and tuples, lists, sets and dicts of those, none of
-    them shared. Any other state needs `save() -> bytes`, which gives equal bytes for equal states,
-    and `load(image)`.
+    them shared, and none kept in the class. Any other state needs `save() -> bytes`, which gives equal bytes
+    for equal states, and `load(image)`.
     """
 
     def __init__(self, new_state: Callable[[], State]) -> None:
-        self._new_state = new_state
+        self._saver = _images.Saver(new_state)
         self._state = new_state()
         self._in_step = False
 
@@ -64,26 +44,20 @@ class StateMachine(Generic[State]):
         """Just before on_in_step: the state may lack accepted inputs, since patience_ms ran out there."""
 
     def _reset(self) -> Callable[[Message], object]:
-        self._state = self._new_state()
-        return self._state.apply
+        return self._use(self._saver.new())
+
+    def _load(self, image: bytes) -> Callable[[Message], object]:
+        return self._use(self._saver.load(image))
+
+    def _use(self, state: State) -> Callable[[Message], object]:
+        self._state = state
+        return state.apply
 
     def _save(self) -> bytes:
-        if save := getattr(self._state, "save", None):
-            return bytes(save())
-        if any(vars(kind).get("__slots__") for kind in type(self._state).__mro__):
-            raise TypeError("a state with __slots__ needs save() and load(image)")
-        if any(kind.__module__ == "builtins" for kind in type(self._state).__mro__[:-1]):
-            raise TypeError("a state that derives from a built-in type needs save() and load(image)")
-        seen: dict[int, str] = {}
-        for name, value in vars(self._state).items():
-            _require_plain(value, f"state.{name}", seen)
-        return marshal.dumps(vars(self._state), _IMAGE_FORMAT)
+        return self._saver.save(self._state)
 
-    def _load(self, image: bytes) -> None:
-        if load := getattr(self._state, "load", None):
-            load(image)
-        else:
-            self._state.__dict__ = marshal.loads(image)
+    def _save_again(self, image: bytes) -> bytes:
+        return self._saver.save(self._saver.load(image))
 
 
 class Replicated(Application, StateMachine[State]):

@@ -18,7 +18,7 @@ std::runtime_error stale(std::string_view stream, std::string_view how) {
 CVehicle::CVehicle(vehicle::Vehicle vehicle, const char* const* planned)
     : vehicle_(std::move(vehicle)), numbers_(vehicle_.streams.size(), -1) {
   for (StreamId id = 0; id < numbers_.size(); ++id) {
-    if (!vehicle_.is_hidden(id)) named_.emplace(vehicle_.streams[id].name, id);
+    if (vehicle_.streams[id].is_declared()) named_.emplace(vehicle_.streams[id].name, id);
   }
   for (; planned != nullptr && planned[0] != nullptr; planned += 2) {
     const auto found = named_.find(planned[0]);
@@ -31,7 +31,7 @@ CVehicle::CVehicle(vehicle::Vehicle vehicle, const char* const* planned)
     add(found->second);
   }
   for (StreamId id = 0; id < numbers_.size(); ++id) {
-    if (numbers_[id] < 0 && !vehicle_.is_hidden(id)) add(id);
+    if (numbers_[id] < 0 && vehicle_.streams[id].is_declared()) add(id);
   }
   for (const vehicle::MessageClass& one : vehicle_.classes)
     classes_.push_back({one.name.c_str(), one.deadline.count()});

@@ -16,6 +16,7 @@
 #include "vehicle/programs.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
+#include "vehicle/state_table.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -172,6 +173,7 @@ class CampaignCommand : public Command {
     const vehicle::PortableVehicle portable = vehicle::load_portable_vehicle(vehicle_);
     const vehicle::Vehicle vehicle = portable.located();
     deploy::require_room(vehicle, spec_.protocol);
+    vehicle::require_unmixed_states(vehicle);
     spec_.vehicle = to_toml(portable.vehicle);
     if (vehicle != portable.vehicle) spec_.vehicle_dir = canonical(portable.folder);
     inputs_ = provenance::programs_of(vehicle);

@@ -12,6 +12,7 @@
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
+#include "vehicle/state_table.hpp"
 #include "verify/checker.hpp"
 
 namespace kestrel::sim {
@@ -29,6 +30,7 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
     }
     if (!node.retired) require_program(node.name, node.program);
   }
+  if (nodes != Nodes::by_hand) vehicle::require_unmixed_states(vehicle);
   if (!vehicle.plant) return;
   vehicle.plant->fmu ? fmu::require_usable(*vehicle.plant)
                      : require_program(vehicle::kPlantName, vehicle.plant->program);

@@ -118,6 +118,17 @@ void carry_states(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) 
                   std::tie(was->replicas, was->bytes, was->inputs, was->transfer),
               "state {:?} has changed, other than in every_ms or patience_ms; give it a new name",
               state.name);
+      // A stand-in's state is noise to a program, and its checkpoints would replace the program's.
+      const auto has_stand_in = [&](const Vehicle& vehicle) { return vehicle.stand_ins(state) != 0; };
+      const auto has_program = [&](const Vehicle& vehicle) {
+        return (vehicle.programmed_nodes() & state.replicas) != 0;
+      };
+      require(!(has_stand_in(earlier) && has_program(merged)),
+              "state {:?} was kept by stand-ins, and now has programs; give it a new name", state.name);
+      require(!(has_program(earlier) && has_stand_in(merged)),
+              "state {:?} was kept by programs, and a stand-in would overwrite it; give each replica its "
+              "program, or the state a new name",
+              state.name);
     }
     merged.states.push_back(std::move(state));
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "vehicle/input_error.hpp"
+
 namespace kestrel::vehicle {
 namespace {
 
@@ -134,6 +136,19 @@ void add_state(Vehicle& vehicle, const TomlTable& table) {
                                      backlog >> 20, kLargestBacklog >> 20));
   }
   vehicle.states.push_back(std::move(state));
+}
+
+void require_unmixed_states(const Vehicle& vehicle) {
+  for (const State& state : vehicle.states) {
+    const NodeSet programs = state.replicas & vehicle.programmed_nodes();
+    const NodeSet stand_ins = vehicle.stand_ins(state);
+    if (programs == 0 || stand_ins == 0) continue;
+    throw InputError(fmt::format(
+        "{}{} keeps the state {} in a program, and {} has none, so its stand-in would overwrite that; give "
+        "all the replicas a program, or none",
+        vehicle.streams[state.first_stream].origin.prefix, vehicle.nodes[std::countr_zero(programs)].name,
+        state.name, vehicle.nodes[std::countr_zero(stand_ins)].name));
+  }
 }
 
 std::string to_toml(const State& state, const Vehicle& vehicle) {

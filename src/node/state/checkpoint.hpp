@@ -14,6 +14,13 @@ enum class Mark : std::uint8_t {
   withdrawn,  // its author lost its state while its last mark was on the way
 };
 
+// Whose state an image holds.
+enum class Maker : std::uint8_t {
+  untold,  // up to 0.8.0
+  program,
+  stand_in,
+};
+
 struct Receipt {
   Position checkpoint = 0;
   // The checkpoint of an earlier receipt, which is accepted too. Disks keep the log from there, since a power
@@ -83,14 +90,15 @@ class Image {
 
   // To save into, and then seal.
   [[nodiscard]] std::span<std::uint8_t> room() const { return room_.subspan(sizeof(Head), most_); }
-  void seal(std::size_t size, Position doubt) {
-    const Head head{std::bit_cast<can::Bytes>(doubt), static_cast<std::uint32_t>(size)};
+  void seal(std::size_t size, Position doubt, Maker maker) {
+    const Head head{std::bit_cast<can::Bytes>(doubt), static_cast<std::uint32_t>(size), maker};
     std::memcpy(room_.data(), &head, sizeof head);
     std::ranges::fill(room_.first(parts() * payload_).subspan(sizeof head + size), 0);
   }
 
   [[nodiscard]] ByteSpan bytes() const { return room().first(std::min<std::size_t>(head().size, most_)); }
   [[nodiscard]] Position doubt() const { return std::bit_cast<Position>(head().doubt); }
+  [[nodiscard]] Maker maker() const { return head().maker; }
   [[nodiscard]] Position mark() const { return mark_; }
   [[nodiscard]] std::size_t parts() const { return (sizeof(Head) + bytes().size() - 1) / payload_ + 1; }
   [[nodiscard]] std::size_t taken() const { return taken_; }
@@ -100,7 +108,8 @@ class Image {
  private:
   struct Head {
     can::Bytes doubt;
-    std::uint32_t size;
+    std::uint32_t size : 24;
+    Maker maker : 8;
   };
   static_assert(sizeof(Head) == vehicle::State::kImageHeadBytes);
   static constexpr std::size_t kLabelBytes = vehicle::State::kPartLabelBytes;

@@ -44,10 +44,13 @@ class Keeper {
   void save() {
     const std::size_t size = machine_.call<&Machine::save>(image_.room());
     if (size > image_.room().size()) fail("needs more than the `bytes` of its [[state]]: at least ", size);
-    image_.seal(size, doubt_);
+    image_.seal(size, doubt_, maker());
+    prove();
     if (witness_ != nullptr) witness_->on_saved(image_);
   }
   void load() {
+    if (image_.maker() != Maker::untold && image_.maker() != maker())
+      fail("needs a new name: a program and a stand-in cannot share a checkpoint");
     doubt_ = image_.doubt();
     if (witness_ != nullptr) witness_->on_loaded(image_);
     if (!machine_.call<&Machine::load>(image_.bytes()))
@@ -76,11 +79,24 @@ class Keeper {
   [[nodiscard]] const vehicle::Vehicle& vehicle() const { return vehicle_; }
 
  private:
-  [[noreturn]] void fail([[maybe_unused]] const char* why, [[maybe_unused]] std::size_t bytes) const {
+#ifdef KESTREL_FIRMWARE
+  [[nodiscard]] static Maker maker() { return Maker::program; }
+  static void prove() {}
+#else
+  [[nodiscard]] Maker maker() const { return machine_->is_stand_in() ? Maker::stand_in : Maker::program; }
+  // Otherwise a faulty `load` would show only after a fault, and alike at all replicas.
+  void prove() {
+    again_.resize(image_.room().size());
+    const auto size = machine_.call<&Machine::save_again>(image_.bytes(), std::span(again_));
+    if (size != image_.bytes().size() || !std::ranges::equal(image_.bytes(), std::span(again_).first(*size)))
+      fail("cannot be restored: a new state that loads its image saves another");
+  }
+#endif
+  [[noreturn]] void fail([[maybe_unused]] const char* why, [[maybe_unused]] auto... bytes) const {
 #ifdef KESTREL_FIRMWARE
     __builtin_trap();
 #else
-    throw std::runtime_error("the state " + state_.name + " " + why + std::to_string(bytes));
+    throw std::runtime_error((("the state " + state_.name + " " + why) + ... + std::to_string(bytes)));
 #endif
   }
 
@@ -90,6 +106,9 @@ class Keeper {
   Into<Code::programs, Machine> machine_;
   StateWitness* witness_ = nullptr;
   Position doubt_ = kNowhere;
+#ifndef KESTREL_FIRMWARE
+  std::vector<std::uint8_t> again_;
+#endif
 };
 
 }  // namespace kestrel::node

@@ -24,6 +24,16 @@ class Machine {
   // position of the log.
   virtual void on_doubt(Position /*from*/) {}
 
+#ifndef KESTREL_FIRMWARE
+  // Loads the image that it has just saved into a new state, and saves that, as `save` does. None if it
+  // cannot load it.
+  [[nodiscard]] virtual std::optional<std::size_t> save_again(ByteSpan image, std::span<std::uint8_t> again) {
+    reset();
+    return load(image) ? std::optional(save(again)) : std::nullopt;
+  }
+  [[nodiscard]] virtual bool is_stand_in() const { return false; }
+#endif
+
   [[nodiscard]] bool is_in_step() const { return in_step_; }
 
  protected:

@@ -51,6 +51,7 @@ class Replicas : public Interposer {
   };
 
   void before_start() override {
+    host().claim_states();
     streams_ = host().vehicle().streams;
     for (Replica* replica : replicas_) replica->start(host());
   }
@@ -64,6 +65,14 @@ class Replicas : public Interposer {
   void on_alarm() override {
     alarm_at_ = kNever;
     settle();
+  }
+  Serial submit(StreamId stream, ByteSpan data) override {
+    if (!is_own(stream)) return Interposer::submit(stream, data);
+#ifdef KESTREL_FIRMWARE
+    __builtin_trap();
+#else
+    throw std::invalid_argument("stream " + streams_[stream].name + " is a state's own, and no program's");
+#endif
   }
   bool replay(Range range) override { return fetch_for_program({{range}, {}}); }
   bool replay_streams(Range range, const StreamSet& streams) override {

@@ -8,16 +8,43 @@
 #include "node/state/machine.hpp"
 
 namespace kestrel {
+namespace node {
+
+// Equal values of a type with a union or a pointer in it can have other bytes. GCC makes any other type from
+// bytes in a constant expression.
+#ifdef __clang__
+template <class State>
+concept HasLooseBytes = false;
+#else
+template <class State, bool kFromBytes>
+constexpr bool make_constant() {
+  [[maybe_unused]] const State made =
+      kFromBytes ? std::bit_cast<State>(std::array<char, sizeof(State)>{}) : State();
+  return true;
+}
+template <class State, bool kFromBytes>
+concept IsConstant = requires {
+  typename std::bool_constant<make_constant<State, kFromBytes>()>;
+};
+template <class State>
+concept HasLooseBytes =
+    std::is_trivially_copyable_v<State> && IsConstant<State, false> && !IsConstant<State, true>;
+#endif
+
+}  // namespace node
 
 // One state of a program that has several. `State` has
 //
 //   void apply(node::Position, const node::Entry&);  // which may also take the stream's name
 //
-// and is either a plain struct without pointers, or has `save` and `load` as node::Machine has.
+// and is either a plain struct without pointers or unions, or has `save` and `load` as node::Machine has.
 template <class State>
 class StateMachine : public node::Machine {
   static constexpr bool kSavesItself = requires { &State::save; };
   static_assert(kSavesItself || std::is_trivially_copyable_v<State>, "give this State `save` and `load`");
+  static_assert(kSavesItself || !node::HasLooseBytes<State>,
+                "give this State `save` and `load`: it holds a pointer or a union, as std::optional and "
+                "std::variant do, so equal states may have other bytes");
 
  public:
   // Null unless this replica is in step.
@@ -48,12 +75,24 @@ class StateMachine : public node::Machine {
   }
   [[nodiscard]] bool load(ByteSpan image) final {
     if constexpr (kSavesItself) {
+      reset();
       return state_.load(image);
     } else {
       if (image.size() == sizeof state_) std::memcpy(&state_, image.data(), sizeof state_);
       return image.size() == sizeof state_;
     }
   }
+#ifndef KESTREL_FIRMWARE
+  // The program may hold pointers into its own.
+  [[nodiscard]] std::optional<std::size_t> save_again(ByteSpan image, std::span<std::uint8_t> again) final {
+    if constexpr (kSavesItself) {
+      const auto fresh = std::make_unique<State>();
+      return fresh->load(image) ? std::optional<std::size_t>(fresh->save(again)) : std::nullopt;
+    } else {
+      return save(again);
+    }
+  }
+#endif
 
   mutable State state_{};
 };

@@ -28,12 +28,12 @@ class StandInMachine final : public Machine {
     std::ranges::copy(state_, image.begin());
     return state_.size();
   }
-  // A program may have kept this state before a resume, in fewer bytes.
   [[nodiscard]] bool load(ByteSpan image) override {
     reset();
     std::ranges::copy(image, state_.begin());
     return true;
   }
+  [[nodiscard]] bool is_stand_in() const override { return true; }
 
   std::vector<std::uint8_t> state_;
 };

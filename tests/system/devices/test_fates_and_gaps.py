@@ -83,7 +83,7 @@ IN_C = r"""#include <kestrel.h>
 int main(void) {
   struct kestrel_event event;
   int64_t n = 1;
-  if (kestrel_start(NULL) != KESTREL_OK || kestrel_get_vehicle()->stream_count != 3) return 2;
+  if (kestrel_start(NULL) != KESTREL_OK || kestrel_get_vehicle()->stream_count != 2) return 2;
   for (int result; (result = kestrel_receive(&event, 5000000 * n)) != KESTREL_ENDED;) {
     if (result == KESTREL_TIMEOUT) {
       kestrel_submit(kestrel_find_stream("torque"), &n, 8);
