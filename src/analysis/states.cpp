@@ -15,7 +15,7 @@ bool meets_deadlines(const vehicle::Vehicle& vehicle, const Analysis& analysis, 
 }
 
 const vehicle::Stream& parts_of(const vehicle::Vehicle& vehicle, const State& state) {
-  return vehicle.streams[state.first_stream + State::kPart];
+  return vehicle.streams[vehicle.stream_of(state, State::kPart)];
 }
 
 Nanos transfer_of(const vehicle::Vehicle& vehicle, const State& state) {

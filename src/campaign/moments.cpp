@@ -55,8 +55,12 @@ MomentWatch::MomentWatch(const vehicle::Vehicle& vehicle, const Around& around) 
   for (const std::string& name : around) {
     every_mark_ |= name == kEveryMark;
     if (name != kEveryMark) seen_[name];
-    if (name.starts_with(kStreamPrefix))
-      streams_[stream_named(vehicle, name.substr(kStreamPrefix.size())).value()] = name;
+    if (name.starts_with(kStreamPrefix)) {
+      const StreamId named = stream_named(vehicle, name.substr(kStreamPrefix.size())).value();
+      for (StreamId id = 0; id <= named; ++id) {
+        if (vehicle.counts_as(id, named)) streams_.emplace(id, name);
+      }
+    }
     if (name.starts_with(kFramePrefix)) frames_[record::kind_name(name.substr(kFramePrefix.size()))] = name;
   }
 }
@@ -72,7 +76,7 @@ void MomentWatch::on_mark(const node::Claim& mark) {
 
 void MomentWatch::on_event(const record::Event& event) {
   if (event.kind != record::EventKind::submit) return;
-  if (const auto name = streams_.find(event.stream); name != streams_.end())
+  for (auto [name, end] = streams_.equal_range(event.stream); name != end; ++name)
     note(name->second, event.at, event.node);
 }
 

@@ -65,7 +65,7 @@ class MomentWatch final : public record::Observer {
   void note(const std::string& name, Nanos at, NodeId node);
 
   bool every_mark_ = false;
-  std::map<StreamId, std::string> streams_;
+  std::multimap<StreamId, std::string> streams_;
   std::map<record::KindName, std::string> frames_;
   Nanos last_frame_at_ = kLongAgo;
   Moments seen_;  // all of them, in no order

@@ -169,6 +169,16 @@ class LogCommand final : public Command {
                           : entry.stream >= vehicle.streams.size()) {
         throw vehicle::InputError(fmt::format("{}: the disks are from another vehicle", directory_.string()));
       }
+      // Without a record, only this shows that the file numbers the streams otherwise.
+      if (!vehicle_file_.empty() && !entry.is_view() &&
+          std::ssize(entry.bytes()) != vehicle.streams[entry.stream].bytes) {
+        throw vehicle::InputError(
+            fmt::format("{}: position {} has {} bytes, and so is not of {:?}: {} numbers the streams "
+                        "otherwise. If it has "
+                        "gained streams, give its states `after` and its gateways reports_from",
+                        directory_.string(), logged->position, entry.bytes().size(),
+                        vehicle.streams[entry.stream].name, vehicle_file_.string()));
+      }
       if (logged->conflict && std::exchange(agreed, false))
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
       if (next && !logged->is_last_message && *next < logged->position && *next < log.retained_from()) {

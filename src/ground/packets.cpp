@@ -1,5 +1,7 @@
 #include "ground/packets.hpp"
 
+#include "vehicle/numbering.hpp"
+
 namespace kestrel::ground {
 namespace {
 
@@ -30,26 +32,11 @@ void put_primary_header(Packet& out, unsigned first_word, std::uint32_t count, s
 
 Apids::Apids(const vehicle::Vehicle& vehicle)
     : apids_(vehicle.streams.size(), kNoApid), streams_(kNoApid + 1) {
-  const auto give = [&](auto choose) {
-    for (StreamId id = 0; id < apids_.size(); ++id) {
-      const vehicle::Stream& stream = vehicle.streams[id];
-      if (apids_[id] != kNoApid || stream.retired || !stream.is_declared()) continue;
-      if (const std::optional<int> apid = choose(id); apid && !streams_[*apid]) {
-        apids_[id] = static_cast<Apid>(*apid);
-        streams_[*apid] = id;
-      }
-    }
-  };
-  static_assert(kMaxStreams <= kOutcomeApid);
-  give([&](StreamId id) { return vehicle.streams[id].apid; });
-  give([&](StreamId id) {
-    return static_cast<int>(
-        std::ranges::count_if(std::span(vehicle.streams).first(id), &vehicle::Stream::is_declared));
-  });
-  give([&](StreamId) {
-    return static_cast<int>(std::ranges::find(streams_, std::optional<StreamId>()) - streams_.begin());
-  });
-  for (StreamId id = 0; id < apids_.size(); ++id) apids_[id] = apids_[vehicle.original(id)];
+  const std::vector<std::optional<int>> given = vehicle::apids_of(vehicle);
+  for (StreamId id = 0; id < apids_.size(); ++id) {
+    apids_[id] = static_cast<Apid>(given[vehicle.original(id)].value_or(kNoApid));
+    if (given[id]) streams_[apids_[id]] = id;
+  }
 }
 
 Label label_of(ByteSpan datagram) {

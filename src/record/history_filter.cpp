@@ -22,7 +22,7 @@ bool HistoryFilter::wants(Nanos at, std::string_view event, StreamId stream,
                           std::span<const std::uint8_t> data) const {
   const auto allows = [](const auto& set, const auto& value) { return set.empty() || set.contains(value); };
   if (at < query_.from || at >= query_.to || !allows(query_.events, event) ||
-      !allows(query_.streams, vehicle_.original(stream)))
+      !(allows(query_.streams, stream) || allows(query_.streams, vehicle_.original(stream))))
     return false;
   if (query_.signals.empty()) return true;
   return stream != kNoStream &&

@@ -24,7 +24,11 @@ class Answers {
 
   void add_stream(StreamId stream, std::optional<std::uint64_t> n) {
     const std::string& name = vehicle_.streams[stream].name;
-    const verify::TimedMessage& slowest = verdict_.streams[stream].slowest;
+    verify::TimedMessage slowest;
+    for (StreamId id = 0; id <= stream; ++id) {
+      const verify::TimedMessage& its = verdict_.streams[id].slowest;
+      if (vehicle_.counts_as(id, stream) && its.latency >= slowest.latency) slowest = its;
+    }
     if (!n && slowest.latency == Nanos{0})
       throw InputError(fmt::format("--why: no message of {} went between correct nodes", name));
     for (const Submit& submit : submits(stream, n, slowest)) {
@@ -98,6 +102,8 @@ class Answers {
   [[nodiscard]] std::vector<Submit> submits(StreamId stream, std::optional<std::uint64_t> n,
                                             const verify::TimedMessage& slowest) const {
     std::vector<Submit> found = find_numbered(reader_, n ? stream : slowest.stream, n.value_or(slowest.n));
+    if (n && stream > 0 && vehicle_.counts_as(stream - 1, stream))  // each gateway numbers its own
+      std::ranges::move(find_numbered(reader_, stream - 1, *n), std::back_inserter(found));
     std::erase_if(found, [&](const Submit& submit) { return !n && submit.event.at != slowest.submitted; });
     if (!found.empty()) return found;
     throw InputError(fmt::format(

@@ -57,8 +57,15 @@ void GroundPort::greet(link::Client client) {
   try {
     node =
         static_cast<NodeId>(vehicle::index_named(vehicle.nodes, names.empty() ? "" : names[0], "node", "as"));
-    for (const std::string& name : std::span(names).subspan(1))
-      wanted[vehicle::index_named(vehicle.streams, name, "stream")] = true;
+    if (vehicle.nodes[node].retired)
+      throw vehicle::InputError(fmt::format("--as: {:?} is retired", names[0]));
+    for (const std::string& name : std::span(names).subspan(1)) {
+      const std::size_t id = vehicle::index_named(vehicle.streams, name, "stream");
+      if (const vehicle::Stream& stream = vehicle.streams[id]; stream.retired || !stream.is_declared())
+        throw vehicle::InputError(fmt::format("--stream: {:?} is {}, and has no packets", name,
+                                              stream.is_declared() ? "retired" : "one of Kestrel's own"));
+      wanted[id] = true;
+    }
   } catch (const vehicle::InputError& error) {
     return client.answer({.error = error.what()});
   }

@@ -41,7 +41,7 @@ std::string Lookout::look(bool at_once) {
     next_look_ = now + kLookPeriod;
     simulation_.engine().catch_up(nodes_);
     for (const auto& [position, seen] : std::exchange(seen_, {})) {
-      if (!lines.empty() || simulation_.vehicle().original(seen.entry.stream) == stream_)
+      if (!lines.empty() || simulation_.vehicle().counts_as(seen.entry.stream, stream_))
         format_.append(lines, seen.by, position, seen.entry);
       from_ = position + 1;
     }

@@ -52,8 +52,10 @@ void Triggers::watch() {
     if (trigger.kind == Kind::reached) nodes |= vehicle_.programmed_nodes();
     if (trigger.kind == Kind::view) nodes = vehicle_.all_nodes();
     if (trigger.kind != Kind::submit) continue;
-    for (const vehicle::Stream& stream : vehicle_.streams)
-      nodes |= stream.name == trigger.name ? only(stream.sender) : 0;
+    for (StreamId id = 0; const vehicle::Stream& stream : vehicle_.streams) {
+      const std::string& original = vehicle_.streams[vehicle_.original(id++)].name;
+      nodes |= stream.name == trigger.name || original == trigger.name ? only(stream.sender) : 0;
+    }
   }
   engine_.watch(booting_ || !waiting_.empty() ? this : nullptr, nodes);
 }
@@ -69,8 +71,9 @@ void Triggers::on_lines(const node::Reply& lines) {
       count(bus_time(claim.at), {Kind::reached, std::string(claim.words()), claim.node});
   }
   for (const record::Event& event : lines.events) {
-    if (event.kind == record::EventKind::submit)
-      count(bus_time(event.at), {Kind::submit, vehicle_.streams[event.stream].name, event.node});
+    if (event.kind != record::EventKind::submit) continue;
+    for (StreamId named = event.stream; named <= vehicle_.original(event.stream); ++named)
+      count(bus_time(event.at), {Kind::submit, vehicle_.streams[named].name, event.node});
   }
   if (booting_ || !awaits(Kind::view)) return;
   const record::HistoryEntry* entry = lines.entries.data();

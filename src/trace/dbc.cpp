@@ -223,7 +223,7 @@ BA_ "BaudrateCANFD" {17};
 
 void write_dbc(const record::Reader& run, const Window& window, std::FILE* out) {
   const vehicle::Vehicle& vehicle = run.info().vehicle;
-  const std::vector<vehicle::CanId> ids = identifiers_of(vehicle.streams);
+  const std::vector<vehicle::CanId> ids = identifiers_of(vehicle);
   Writer writer(vehicle);
   std::set<vehicle::CanId> written;
   for (StreamId index = 0; index < vehicle.streams.size(); ++index) {

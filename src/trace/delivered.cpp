@@ -11,6 +11,7 @@
 #include "record/bodies.hpp"
 #include "trace/sighting.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/numbering.hpp"
 #include "wire/notation.hpp"
 
 namespace kestrel::trace {
@@ -79,24 +80,23 @@ void play_node(const record::Reader& run, const Window& window, NodeId node, con
 
 }  // namespace
 
-std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& streams) {
-  std::vector<vehicle::CanId> ids;
+std::vector<vehicle::CanId> identifiers_of(const vehicle::Vehicle& vehicle) {
+  const std::vector<std::optional<int>> places = vehicle::places_of(vehicle);
+  std::vector<vehicle::CanId> ids(places.size());
+  std::set<vehicle::CanId> given;
   std::set<vehicle::CanId> taken;
-  for (const vehicle::Stream& stream : streams) {
-    if (!ids.empty() && streams[ids.size() - 1].is_copy) {
-      ids.push_back(ids.back());
-      continue;
-    }
+  for (StreamId id = 0; id < ids.size(); ++id) {
+    const vehicle::Stream& stream = vehicle.streams[id];
+    if (!places[id]) continue;
     // Only streams that cross a gateway can have the same can_id.
-    const bool is_first =
-        stream.can_id && &*std::ranges::find(streams, stream.can_id, &vehicle::Stream::can_id) == &stream;
-    ids.push_back(is_first ? *stream.can_id
-                           : vehicle::CanId{kFirstSpareId + static_cast<StreamId>(ids.size()), true});
-    if (taken.insert(ids.back()).second) continue;
+    const bool is_first = stream.can_id && given.insert(*stream.can_id).second;
+    ids[id] = is_first ? *stream.can_id : vehicle::CanId{kFirstSpareId + *places[id], true};
+    if (taken.insert(ids[id]).second) continue;
     throw vehicle::InputError(fmt::format(
         "stream {} would share the identifier {:X} with one that has no can_id; give each its own",
-        stream.name, ids.back().value));
+        stream.name, ids[id].value));
   }
+  for (StreamId id = 0; id < ids.size(); ++id) ids[id] = ids[vehicle.original(id)];
   return ids;
 }
 
@@ -116,7 +116,7 @@ std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data
 
 std::size_t write_delivered(const record::Reader& run, const Window& window, std::optional<NodeId> node,
                             std::FILE* out) {
-  const std::vector<vehicle::CanId> ids = identifiers_of(run.info().vehicle.streams);
+  const std::vector<vehicle::CanId> ids = identifiers_of(run.info().vehicle);
   std::size_t too_long = 0;
   Output output(out);
   const Visit write = [&](Nanos at, const Message& message) {

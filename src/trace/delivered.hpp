@@ -11,7 +11,7 @@ namespace kestrel::trace {
 inline constexpr std::size_t kLongestFdFrame = 64;
 
 // Each stream's can_id, or else a spare one. Throws vehicle::InputError if two are the same.
-std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& streams);
+std::vector<vehicle::CanId> identifiers_of(const vehicle::Vehicle& vehicle);
 // Over 8 bytes a message is a CAN FD frame, padded with zeros to a length that those have.
 std::size_t frame_length(std::size_t bytes);
 // In cansend's notation.

@@ -78,7 +78,7 @@ Json summary_of(const Heard& heard, const vehicle::Vehicle& vehicle, const recor
   for (std::size_t index = 0; const Heard::Stream& one : heard.streams) {
     const vehicle::Stream& stream = vehicle.streams[index++];
     all = {all.delivered + one.delivered, all.late + one.late, all.untimed + one.untimed};
-    if (stream.retired || stream.is_report || stream.is_state) continue;
+    if (stream.retired || !stream.is_declared()) continue;
     if (one.delivered == 0) silent.push_back(stream.name);
     streams.push_back({{"name", stream.name},
                        {"delivered", one.delivered},

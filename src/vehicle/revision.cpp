@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "vehicle/input_error.hpp"
+#include "vehicle/numbering.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::vehicle {
@@ -78,6 +79,7 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
     was.can_id = stream.can_id;
     was.rank = stream.rank;
     was.apid = stream.apid;
+    was.place = stream.place;
     was.ground = stream.ground;
     keeps(was == stream, "class or timing");
   }
@@ -203,6 +205,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);
+  carry_places(merged, next);
   keep_segments(merged, earlier, next);
   carry_states(merged, earlier, next);
   drop_needless_ranks(merged);

@@ -25,13 +25,18 @@ NodeSet read_replicas(const Vehicle& vehicle, const TomlTable& table) {
   return replicas;
 }
 
+StreamId declared_stream(const Vehicle& vehicle, const TomlTable& table, std::string_view key,
+                         const std::string& name) {
+  const auto stream = std::ranges::find(vehicle.streams, name, &Stream::name);
+  if (stream == vehicle.streams.end() || !stream->is_declared())
+    table.fail(key, "there is no stream named " + toml_string(name));
+  return static_cast<StreamId>(stream - vehicle.streams.begin());
+}
+
 std::vector<StreamId> read_inputs(const Vehicle& vehicle, const TomlTable& table) {
   std::vector<StreamId> inputs;
   for (const std::string& name : table.texts("inputs")) {
-    const auto stream = std::ranges::find(vehicle.streams, name, &Stream::name);
-    if (stream == vehicle.streams.end() || !stream->is_declared())
-      table.fail("inputs", "there is no stream named " + toml_string(name));
-    const auto id = static_cast<StreamId>(stream - vehicle.streams.begin());
+    const StreamId id = declared_stream(vehicle, table, "inputs", name);
     if (std::ranges::count(inputs, id) != 0)
       table.fail("inputs", toml_string(name) + " is among the inputs twice");
     inputs.push_back(id);
@@ -91,12 +96,33 @@ std::vector<Stream> streams_of(const Vehicle& vehicle, const State& state, const
   return streams;
 }
 
+// A state's streams come last, unless the file has since gained others.
+std::size_t free_place(const Vehicle& vehicle, const TomlTable& table) {
+  const std::vector<Stream>& all = vehicle.streams;
+  const std::optional<std::string> after = table.text("after");
+  if (!after) return all.size();
+  std::size_t place = declared_stream(vehicle, table, "after", *after) + 1;
+  while (place < all.size() && vehicle.is_hidden(place)) ++place;
+  for (std::size_t later = place; later < all.size(); ++later) {
+    if (vehicle.is_hidden(later))
+      table.fail("after", fmt::format("that would renumber {}; give each earlier state its `after` too, and "
+                                      "the gateways' reports their reports_from",
+                                      toml_string(all[later].name)));
+  }
+  return place;
+}
+
 // Returns the first.
 StreamId place_streams(Vehicle& vehicle, const std::vector<Stream>& own, const TomlTable& table) {
   std::vector<Stream>& all = vehicle.streams;
-  const std::size_t first =
-      std::ranges::find_first_of(all, own, {}, &Stream::name, &Stream::name) - all.begin();
-  if (first == all.size()) all.insert(all.end(), own.begin(), own.end());
+  std::size_t first = std::ranges::find_first_of(all, own, {}, &Stream::name, &Stream::name) - all.begin();
+  if (first == all.size()) {
+    first = free_place(vehicle, table);
+    all.insert(all.begin() + static_cast<std::ptrdiff_t>(first), own.begin(), own.end());
+    for (State& earlier : vehicle.states) {
+      for (StreamId& input : earlier.inputs) input += input >= first ? own.size() : 0;
+    }
+  }
   if (all.size() > kMaxStreams)
     table.fail("replicas",
                fmt::format("with three for each replica, there are more than {} streams", kMaxStreams));
@@ -117,17 +143,17 @@ StreamId place_streams(Vehicle& vehicle, const std::vector<Stream>& own, const T
 
 void add_state(Vehicle& vehicle, const TomlTable& table) {
   table.allow_only(
-      {"name", "replicas", "bytes", "inputs", "class", "every_ms", "patience_ms", "transfer_ms"});
+      {"name", "replicas", "bytes", "inputs", "class", "every_ms", "patience_ms", "transfer_ms", "after"});
   table.require({"name", "replicas", "bytes", "inputs", "class"});
   State state{.name = checked_name(table, "name", *table.text("name")),
               .replicas = read_replicas(vehicle, table),
               .bytes = *table.integer("bytes", 1, kMaxStateBytes),
-              .inputs = read_inputs(vehicle, table),
               .patience = table.long_time("patience_ms", 1ms),
               .transfer = table.time("transfer_ms", 1ms, 1ms)};
   if (std::ranges::count(vehicle.states, state.name, &State::name) != 0)
     table.fail("name", "a second state is named " + toml_string(state.name));
   state.first_stream = place_streams(vehicle, streams_of(vehicle, state, table), table);
+  state.inputs = read_inputs(vehicle, table);
   const Nanos transfer = state.parts() * vehicle.streams[state.first_stream + State::kPart].period;
   state.every = table.long_time("every_ms", 1ms, 1ms).value_or(std::max<Nanos>(1s, 2 * transfer));
   if (const std::size_t backlog = vehicle.backlog_bytes(state); backlog > kLargestBacklog) {

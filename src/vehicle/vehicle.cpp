@@ -117,7 +117,7 @@ const State* Vehicle::state_of_parts(StreamId stream) const {
 
 bool Vehicle::is_stand_in(StreamId stream) const {
   const State* state = state_of_parts(stream);
-  return state != nullptr && stream != state->first_stream + State::kPart;
+  return state != nullptr && stream != stream_of(*state, State::kPart);
 }
 
 double Vehicle::load(const Stream& stream) const {
