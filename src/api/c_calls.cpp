@@ -81,7 +81,11 @@ std::int64_t with_host(Call call) noexcept {
 int available(bool done, const char* why_not) {
   return done ? KESTREL_OK : fail(KESTREL_UNAVAILABLE, why_not);
 }
-constexpr const char* kCannotFetch = "a fetch is under way, the node has left, or the protocol has no log";
+
+int fetch(kestrel::node::Fetch what, const std::optional<kestrel::node::StreamSet>& streams = {}) {
+  return available(node().fetch(kestrel::node::PausableFetch(what, streams)),
+                   "a fetch is under way, the node has left, or the protocol has no log");
+}
 
 int received(bool any) {
   if (any) return KESTREL_OK;
@@ -181,20 +185,20 @@ std::int64_t kestrel_submit(int stream, const void* data, std::size_t size) {
 }
 
 int kestrel_replay(std::uint64_t first, std::uint64_t end) {
-  return with_host<node>([&](auto& host) { return available(host.replay({first, end}), kCannotFetch); });
+  return with_host<node>([&](auto& /*host*/) { return fetch({{{first, end}}}); });
 }
 
 int kestrel_replay_streams(std::uint64_t first, std::uint64_t end, const int* streams, std::size_t count) {
-  return with_host<node>([&](auto& host) {
+  return with_host<node>([&](auto& /*host*/) {
     kestrel::node::StreamSet chosen;
     for (const int stream : std::span(count == 0 ? streams : required(streams), count))
       chosen.add(vehicle().id_of(stream));
-    return available(host.replay_streams({first, end}, chosen), kCannotFetch);
+    return fetch({{{first, end}}}, chosen);
   });
 }
 
 int kestrel_fetch_latest() {
-  return with_host<node>([](auto& host) { return available(host.fetch_latest(), kCannotFetch); });
+  return with_host<node>([](auto& /*host*/) { return fetch({}); });
 }
 
 int kestrel_leave() {

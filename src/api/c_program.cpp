@@ -37,6 +37,7 @@ void CNode::wait_for(Nanos until, bool or_event) {
   if (state() != KESTREL_OK) return;
   if (std::exchange(timer_, until) != until) host_->set_timer(until);
   awaits_event_ = or_event;
+  if (fetch_ && fetch_->is_put_off() && events_.has_room_to_fetch()) fetch_->go_on(*host_);
   wait();
 }
 
@@ -46,6 +47,13 @@ void CNode::listen(int stream, bool on) {
   } else {
     ignored_[vehicle_->id_of(stream)] = !on;
   }
+}
+
+bool CNode::fetch(const node::PausableFetch& fetch) {
+  if (fetch_ || has_left_) return false;
+  fetch_ = fetch;
+  if (events_.has_room_to_fetch() && !fetch_->go_on(*host_)) fetch_.reset();
+  return fetch_.has_value();
 }
 
 void CNode::finish() {
@@ -138,6 +146,8 @@ void CNode::on_view(node::Position position, NodeSet members) {
 }
 
 void CNode::on_fetched(node::Position position, const node::Entry& entry) {
+  fetch_.value().on_fetched(position);
+  if (!events_.has_room_to_fetch()) fetch_->pause(*host_);
   tell_entry(entry.is_view() ? KESTREL_EVENT_FETCHED_VIEW : KESTREL_EVENT_FETCHED_MESSAGE, position, entry);
 }
 
@@ -175,8 +185,25 @@ void CNode::on_bus_health(BusId bus, bool working) {
   });
 }
 
-void CNode::on_provisional(node::Position from) {
-  tell(KESTREL_EVENT_PROVISIONAL, [&](kestrel_event& event) { event.position = from; });
+// The program may have taken its events since the fetch was paused, and be waiting for more.
+void CNode::on_fetch_done() {
+  if (fetch_.value().on_fetch_done() || (events_.has_room_to_fetch() && !fetch_->go_on(*host_))) end_fetch();
+}
+
+void CNode::end_fetch() {
+  if (const node::Position from = fetch_.value().provisional(); from != node::kNowhere)
+    tell(KESTREL_EVENT_PROVISIONAL, [&](kestrel_event& event) { event.position = from; });
+  fetch_.reset();
+  tell(KESTREL_EVENT_FETCH_DONE);
+}
+
+void CNode::on_left() {
+  has_left_ = true;
+  if (fetch_) {
+    fetch_->give_up();
+    end_fetch();
+  }
+  tell(KESTREL_EVENT_LEFT);
 }
 
 void CNode::on_surge(int class_index, double factor) {

@@ -9,7 +9,7 @@
 #include "c_vehicle.hpp"
 #include "coroutine.hpp"
 #include "event_queue.hpp"
-#include "node/application.hpp"
+#include "node/pausable_fetch.hpp"
 #include "node/plant.hpp"
 
 namespace kestrel::api {
@@ -53,6 +53,8 @@ class CNode final : public CProgram, node::Application {
   bool poll(kestrel_event& event);
   void sleep_until(Nanos until) { wait_for(until, false); }
   void listen(int stream, bool on);
+  // As Host::replay. It goes only as fast as the program takes its events.
+  bool fetch(const node::PausableFetch& fetch);
   int replicate(const kestrel_state& state);
   [[nodiscard]] bool is_in_step(std::size_t state) const {
     return state < machines_.size() && machines_[state].is_in_step();
@@ -61,12 +63,13 @@ class CNode final : public CProgram, node::Application {
 
  private:
   void wait_for(Nanos until, bool or_event);
+  void end_fetch();
   void tell(kestrel_event_kind kind, const auto& fill_in);
   void tell(kestrel_event_kind kind);
   void tell_entry(kestrel_event_kind kind, node::Position position, const node::Entry& entry);
   void tell_outcome(kestrel_event_kind kind, StreamId stream, node::Serial n, const auto& fill_in);
 
-  [[nodiscard]] bool reacts() const override { return !options_.time_driven || awaits_event_; }
+  [[nodiscard]] bool reacts() const override { return !options_.time_driven || awaits_event_ || fetch_; }
   void on_start(node::Host& host) override;
   void on_timer() override;
   void on_no_time() override;
@@ -74,7 +77,7 @@ class CNode final : public CProgram, node::Application {
   void on_view(node::Position position, NodeSet members) override;
   void on_excluded() override { tell(KESTREL_EVENT_EXCLUDED); }
   void on_leaving() override { tell(KESTREL_EVENT_LEAVING); }
-  void on_left() override { tell(KESTREL_EVENT_LEFT); }
+  void on_left() override;
   void on_wrong_plan() override { tell(KESTREL_EVENT_WRONG_PLAN); }
   void on_accept(StreamId stream, node::Serial n, node::Position position, bool late) override;
   void on_refuse(StreamId stream, node::Serial n, Refusal reason) override;
@@ -83,8 +86,8 @@ class CNode final : public CProgram, node::Application {
   void on_gap(StreamId stream, std::uint32_t count) override;
   void on_bus_health(BusId bus, bool working) override;
   void on_fetched(node::Position position, const node::Entry& entry) override;
-  void on_provisional(node::Position from) override;
-  void on_fetch_done() override { tell(KESTREL_EVENT_FETCH_DONE); }
+  void on_provisional(node::Position from) override { fetch_.value().on_provisional(from); }
+  void on_fetch_done() override;
   void on_surge(int class_index, double factor) override;
   [[nodiscard]] node::Machine* machine(std::string_view state) override;
 
@@ -94,6 +97,8 @@ class CNode final : public CProgram, node::Application {
   bool awaits_event_ = false;
   std::bitset<kMaxStreams> ignored_;
   EventQueue events_;
+  std::optional<node::PausableFetch> fetch_;
+  bool has_left_ = false;
   std::deque<CMachine> machines_;
   bool is_starting_ = true;
 };

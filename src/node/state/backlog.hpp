@@ -3,11 +3,9 @@
 
 #include <cstring>
 
-#include "node/application.hpp"
+#include "node/pausable_fetch.hpp"
 
 namespace kestrel::node {
-
-inline constexpr Position kNowhere = ~Position{0};
 
 class Backlog {
  public:

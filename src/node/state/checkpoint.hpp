@@ -23,7 +23,7 @@ enum class Maker : std::uint8_t {
 
 struct Receipt {
   Position checkpoint = 0;
-  // The checkpoint of an earlier receipt, which is accepted too. Disks keep the log from there, since a power
+  // The checkpoint of an earlier receipt that is accepted, or 0. Disks keep the log from there, since a power
   // cut may take this receipt from them, but not that one.
   Position floor = 0;
 

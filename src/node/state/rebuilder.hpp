@@ -11,11 +11,6 @@
 
 namespace kestrel::node {
 
-// A replay, or without a range a fetch_latest.
-struct Fetch {
-  std::optional<Range> range;
-};
-
 class Rebuilder {
  public:
   // What it goes by.

@@ -2,8 +2,10 @@
 //
 // Agreement rests on the order alone: the latest mark voids any earlier checkpoint, and every replica that
 // delivers one from its mark to its last part takes it. So no belief about who has the state can do harm.
-// Those only choose who sends. The first replica in step sends a checkpoint now and then, and when another
-// joins. If none is in step, one rebuilds the state from the log, and sends that as a *seed*.
+// Those only choose who sends. The last author, or else the first replica in step, sends a checkpoint now
+// and then, and when another joins. If none is in step, one rebuilds the state from the log, and sends that
+// as a *seed*. A member may be unable to send, so a belief lapses when the message that it expects does not
+// come.
 #pragma once
 
 #include "node/state/rebuilder.hpp"
@@ -56,8 +58,10 @@ class Replica {
 
   void on_mark(Position position, Mark mark, NodeSet author);
   void on_last_part(Position position);
+  void on_receipt(Position position, Receipt receipt, NodeSet sender);
   void hold_from(Position position);
   void apply_backlog(Position from);
+  void doubt_the_silent();
   void rebuild();
   void publish();
   bool may_send(vehicle::State::Message kind, Nanos earliest = kLongAgo);
@@ -65,6 +69,7 @@ class Replica {
   void send_part();
   [[nodiscard]] Rebuilder::Outlook outlook() const;
   [[nodiscard]] std::optional<Fetch> wish() const { return rebuilds_ ? rebuilder_.wish() : std::nullopt; }
+  [[nodiscard]] bool is_awaited() const { return (state_.replicas & members_ & ~holders_) != 0; }
   [[nodiscard]] bool may_rebuild() const { return !has_state_ && author_ == 0 && (holders_ & ~me_) == 0; }
   // A long one of the program's would hold that up.
   [[nodiscard]] bool reserves_fetch() const {
@@ -84,8 +89,9 @@ class Replica {
 
   // As of the last delivery.
   NodeSet members_ = 0;
-  NodeSet elders_ = 0;   // the replicas that have been members for longer
-  NodeSet holders_ = 0;  // those that it takes to be in step, or about to be
+  NodeSet elders_ = 0;       // the replicas that have been members for longer
+  NodeSet holders_ = 0;      // those that it takes to be in step, or about to be
+  NodeSet last_author_ = 0;  // of a whole checkpoint
   Position end_ = 0;
   Position held_from_ = 0;
   Position receipted_ = 0;  // the checkpoint of the last receipt in this membership
@@ -105,6 +111,7 @@ class Replica {
   bool rebuilds_ = false;
   Nanos joined_at_{};
   Nanos due_at_{};
+  Nanos expects_since_ = kNever;  // another's mark or part
   Nanos next_work_ = kNever;
 };
 
@@ -118,7 +125,7 @@ inline void Replica::start(Host& host) {
   }
   for (NodeId id = 0; id < vehicle.nodes.size(); ++id)
     computers_ |= vehicle.nodes[id].is_computer() ? only(id) : 0;
-  const Nanos deadline = vehicle.deadline(vehicle.streams[state_.first_stream]);
+  const Nanos deadline = vehicle.deadline(vehicle.streams[outlets_[kMark].stream]);
   silence_ = std::max(outlets_[kMark].gap, outlets_[kPart].gap) + deadline + vehicle.bound.removal;
   window_ = deadline / outlets_[kPart].gap + 2;
 }
@@ -146,7 +153,7 @@ inline void Replica::on_view(Position position, NodeSet members) {
     hold_from(position);
   }
   if (((before ^ members) & computers_) != 0) rebuilder_.on_other_computers(host_->own_time());
-  for (NodeSet* nodes : {&elders_, &holders_, &witnesses_, &author_}) *nodes &= members;
+  for (NodeSet* nodes : {&elders_, &holders_, &witnesses_, &author_, &last_author_}) *nodes &= members;
   if (author_ == 0 && backlog_.overflowed()) hold_from(position);
   if (position != 0) return;
   holders_ = state_.replicas & members;  // nothing came before, and all of these know it
@@ -159,12 +166,9 @@ inline void Replica::on_message(Position position, const Entry& message) {
   end_ = position + 1;
   const NodeSet sender = only(keeper_.vehicle().streams[message.stream].sender);
   const vehicle::State::Message kind = state_.message_of(message.stream);
+  if (kind == kReceipt) return on_receipt(position, Receipt::read(message.bytes()), sender);
+  expects_since_ = kNever;
   if (kind == kMark) return on_mark(position, static_cast<Mark>(message.data[0]), sender);
-  if (kind == kReceipt) {
-    const Receipt receipt = Receipt::read(message.bytes());
-    receipted_ = std::max(receipted_, receipt.checkpoint);
-    return rebuilder_.on_receipt(position, receipt);
-  }
   if (!has_seen_mark_) holders_ |= sender;  // its checkpoint began before this node joined
   if (sender == author_ && keeper_.image().take(position, message.bytes())) on_last_part(position);
 }
@@ -192,7 +196,8 @@ inline void Replica::on_mark(Position position, Mark mark, NodeSet author) {
 inline void Replica::on_last_part(Position position) {
   marks_in_a_row_ = 0;
   holders_ = backlog_.overflowed() ? author_ : witnesses_;
-  if (std::exchange(author_, 0) == me_ && !receipt_) {
+  last_author_ = std::exchange(author_, 0);
+  if (last_author_ == me_ && (!receipt_ || receipt_->floor == receipt_->checkpoint)) {
     unaccepted_ = position;
     receipt_ = {keeper_.image().mark(), receipted_};
   }
@@ -210,6 +215,16 @@ inline void Replica::on_last_part(Position position) {
   if (has_state_ && !keeper_.in_step()) keeper_.enter_step(position);
 }
 
+// The first of a membership knows of no earlier one to name. The next may never come, so it is sent again
+// once it is accepted, and then names itself.
+inline void Replica::on_receipt(Position position, Receipt receipt, NodeSet sender) {
+  receipted_ = std::max(receipted_, receipt.checkpoint);
+  rebuilder_.on_receipt(position, receipt);
+  if (sender != me_ || receipt.floor != 0 || receipt_) return;
+  unaccepted_ = position;
+  receipt_ = {receipt.checkpoint, receipt.checkpoint};
+}
+
 inline void Replica::apply_backlog(Position from) {
   backlog_.for_each([&](Position position, const Entry& input) {
     if (position >= from) keeper_.apply(position, input);
@@ -218,7 +233,8 @@ inline void Replica::apply_backlog(Position from) {
 
 // What it has delivered may not be in the log, so it starts again from a checkpoint. A rebuild can go on.
 inline void Replica::on_excluded() {
-  members_ = holders_ = author_ = 0;
+  members_ = holders_ = author_ = last_author_ = 0;
+  expects_since_ = kNever;
   receipted_ = 0;
   has_state_ = has_seen_mark_ = marking_ = rebuilds_ = false;
   receipt_.reset();
@@ -251,12 +267,33 @@ inline Nanos Replica::work() {
   next_work_ = kNever;
   rebuilds_ = false;
   if (members_ == 0) return kNever;
+  doubt_the_silent();
   if (may_rebuild()) rebuild();
   if (has_state_) publish();
   if (!has_state_ && author_ == me_) send_mark(Mark::withdrawn);
   if (receipt_ && unaccepted_ == kNowhere && may_send(kReceipt))
     host_->submit(outlets_[kReceipt].stream, std::bit_cast<Receipt::Bytes>(*std::exchange(receipt_, {})));
   return next_work_;
+}
+
+// The wait doubles with each mark that comes to nothing, so that a bus which is merely late ends a
+// checkpoint.
+inline void Replica::doubt_the_silent() {
+  constexpr std::size_t kMostDoublings = 6;
+  const Nanos now = host_->own_time();
+  const bool trusts_another = author_ != me_ && (author_ != 0 || (holders_ & ~me_) != 0);
+  const bool is_due = author_ != 0 || !keeper_.in_step() || is_awaited() || now >= due_at_;
+  expects_since_ = trusts_another && is_due ? std::min(expects_since_, now) : kNever;
+  if (!trusts_another) return;
+  const Nanos wait = silence_ * (1 << std::min(marks_in_a_row_, kMostDoublings));
+  if (const Nanos until = is_due ? expects_since_ + wait : due_at_; now < until) {
+    next_work_ = until;
+    return;
+  }
+  holders_ &= me_;
+  author_ = 0;
+  expects_since_ = kNever;
+  if (backlog_.overflowed()) hold_from(end_);
 }
 
 // The eldest has seen all the others join, and so knows that none is in step. Another may have a better disk.
@@ -287,10 +324,9 @@ inline void Replica::publish() {
     if (author_ == 0 && others == 0) send_mark(Mark::seed);
     return;
   }
-  const bool leads = others == 0 || ((holders_ & me_) != 0 && (others & (me_ - 1)) == 0);
-  if (!leads || (author_ != 0 && !is_seed_)) return;
-  const bool is_awaited = author_ != 0 || (state_.replicas & members_ & ~holders_) != 0;
-  send_mark(Mark::in_step, is_awaited ? kLongAgo : due_at_);
+  const NodeSet leader = (holders_ & last_author_) != 0 ? last_author_ : holders_ & -holders_;
+  if ((others != 0 && leader != me_) || (author_ != 0 && !is_seed_)) return;
+  send_mark(Mark::in_step, author_ != 0 || is_awaited() ? kLongAgo : due_at_);
 }
 
 inline bool Replica::may_send(vehicle::State::Message kind, Nanos earliest) {

@@ -36,20 +36,11 @@ class Replicas : public Interposer {
   }
   void on_fetched(Position position, const Entry& entry) override;
   void on_provisional(Position from) override {
-    if (fetcher_ == nullptr && program_) program_->provisional = from;
+    if (fetcher_ == nullptr && program_) program_->on_provisional(from);
   }
   void on_fetch_done() override;
 
  private:
-  // The program's. A replay gives way to a replica, and later goes on from where it was.
-  struct ProgramFetch {
-    Fetch left;
-    std::optional<StreamSet> streams;
-    Position doubted = kNowhere;      // by the parts that have ended
-    Position provisional = kNowhere;  // the part under way
-    enum class Stage : std::uint8_t { put_off, under_way, called_off } stage = Stage::put_off;
-  };
-
   void before_start() override {
     host().claim_states();
     streams_ = host().vehicle().streams;
@@ -74,19 +65,14 @@ class Replicas : public Interposer {
     throw std::invalid_argument("stream " + streams_[stream].name + " is a state's own, and no program's");
 #endif
   }
-  bool replay(Range range) override { return fetch_for_program({{range}, {}}); }
+  bool replay(Range range) override { return fetch_for_program(PausableFetch({range})); }
   bool replay_streams(Range range, const StreamSet& streams) override {
-    return fetch_for_program({{range}, streams});
+    return fetch_for_program(PausableFetch({range}, streams));
   }
-  bool fetch_latest() override { return fetch_for_program({}); }
+  bool fetch_latest() override { return fetch_for_program(PausableFetch({})); }
 
-  bool fetch_for_program(const ProgramFetch& fetch);
-  bool begin(Fetch fetch, const std::optional<StreamSet>& streams) {
-    if (!fetch.range) return host().fetch_latest();
-    return streams ? host().replay_streams(*fetch.range, *streams) : host().replay(*fetch.range);
-  }
-  bool begin_for_program();
-  void end_program_fetch(Position provisional);
+  bool fetch_for_program(const PausableFetch& fetch);
+  void end_program_fetch();
   [[nodiscard]] bool is_fetch_reserved() const {
     return !is_over_ && std::ranges::any_of(replicas_, &Replica::reserves_fetch);
   }
@@ -95,8 +81,8 @@ class Replicas : public Interposer {
   std::span<Replica* const> replicas_;
   std::span<const vehicle::Stream> streams_;
   Replica* fetcher_ = nullptr;
-  std::optional<ProgramFetch> program_;
-  std::size_t turn_ = 0;  // among the replicas, to fetch
+  std::optional<PausableFetch> program_;  // it gives way to a replica's
+  std::size_t turn_ = 0;                  // among the replicas, to fetch
   Nanos alarm_at_ = kNever;
   bool is_over_ = false;
 };
@@ -130,18 +116,12 @@ inline void Replicas::on_entries(Position first, std::span<const Entry> entries)
   if (has_news) settle();
 }
 
-inline bool Replicas::fetch_for_program(const ProgramFetch& fetch) {
+inline bool Replicas::fetch_for_program(const PausableFetch& fetch) {
   if (program_) return false;
   program_ = fetch;
-  if (fetcher_ != nullptr || is_fetch_reserved() || begin_for_program()) return true;
+  if (fetcher_ != nullptr || is_fetch_reserved() || program_->go_on(host())) return true;
   program_.reset();
   return false;
-}
-
-inline bool Replicas::begin_for_program() {
-  program_->stage = ProgramFetch::Stage::under_way;
-  program_->provisional = kNowhere;
-  return begin(program_->left, program_->streams);
 }
 
 inline void Replicas::on_fetched(Position position, const Entry& entry) {
@@ -150,7 +130,7 @@ inline void Replicas::on_fetched(Position position, const Entry& entry) {
     if (fetcher_->rebuilder_.has_enough()) host().call_off_replay();
     return;
   }
-  if (program_ && program_->left.range) program_->left.range->first = position + 1;
+  if (program_) program_->on_fetched(position);
   if (!is_own(entry.stream)) Interposer::on_fetched(position, entry);
 }
 
@@ -159,21 +139,11 @@ inline void Replicas::on_fetch_done() {
     replica->rebuilder_.on_fetch_done(replica->outlook(), host().unbroken_end());
     return settle();
   }
-  if (!program_) return;
-  std::optional<Range>& left = program_->left.range;
-  const Position provisional = program_->provisional;
-  if (program_->stage != ProgramFetch::Stage::called_off || !left || provisional == kNowhere)
-    return end_program_fetch(provisional);
-  // What is in doubt past its last entry is asked for again.
-  if (provisional < left->first) program_->doubted = std::min(program_->doubted, provisional);
-  left->first = std::max(left->first, provisional);
-  program_->stage = ProgramFetch::Stage::put_off;
-  settle();
+  if (program_) program_->on_fetch_done() ? end_program_fetch() : settle();
 }
 
-inline void Replicas::end_program_fetch(Position provisional) {
-  provisional = std::min(provisional, program_->doubted);
-  if (provisional != kNowhere) Interposer::on_provisional(provisional);
+inline void Replicas::end_program_fetch() {
+  if (program_->provisional() != kNowhere) Interposer::on_provisional(program_->provisional());
   program_.reset();
   settle();
   Interposer::on_fetch_done();
@@ -187,16 +157,12 @@ inline void Replicas::settle() {
   for (std::size_t tried = 0; !is_over_ && fetcher_ == nullptr && tried < replicas_.size(); ++tried) {
     Replica* const replica = replicas_[++turn_ % replicas_.size()];
     const std::optional<Fetch> wish = replica->wish();
-    if (wish && begin(*wish, replica->rebuilder_.streams())) (fetcher_ = replica)->rebuilder_.on_asked();
+    if (wish && wish->begin(host(), replica->rebuilder_.streams()))
+      (fetcher_ = replica)->rebuilder_.on_asked();
   }
   if (!program_ || fetcher_ != nullptr) return;
-  using Stage = ProgramFetch::Stage;
-  if (program_->stage == Stage::under_way && is_fetch_reserved()) {
-    program_->stage = Stage::called_off;
-    host().call_off_replay();
-  } else if (program_->stage == Stage::put_off && !is_fetch_reserved() && !begin_for_program()) {
-    end_program_fetch(program_->left.range.value_or(Range{}).first);  // the node has left
-  }
+  if (is_fetch_reserved()) return program_->pause(host());
+  if (program_->is_put_off() && !program_->go_on(host())) end_program_fetch();  // the node has left
 }
 
 }  // namespace kestrel::node

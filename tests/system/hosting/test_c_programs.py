@@ -314,3 +314,28 @@ def test_a_time_driven_program_may_pick_its_time_after_an_event(build, said, bin
     said(duration_s=2)
     summary = summary_of(tmp_path / "run")
     assert summary["accepted"] > 60 and "held_commands" not in summary["counters"]
+
+
+def test_a_replay_goes_at_the_programs_pace_and_costs_no_live_event(build, said, vehicle):
+    text = vehicle.read_text().replace("period_ms = 500\noffset_ms = 100", "period_ms = 1\nburst = 4")
+    vehicle.write_text(text.replace('"actuator"', '"computer"'))
+    build(
+        """
+        uint64_t live = 0, fetched = 0, end = 0;
+        bool provisional = false;
+        for (int64_t at = 100; kestrel_sleep_until(at * MS) == KESTREL_OK; at += 100) {
+          while (kestrel_poll(&event) == KESTREL_OK) {
+            const enum kestrel_event_kind kind = event.kind;
+            EXPECT(kind != KESTREL_EVENT_OVERFLOW);
+            if (kind == KESTREL_EVENT_MESSAGE || kind == KESTREL_EVENT_VIEW) EXPECT(event.position == live++);
+            if (kind == KESTREL_EVENT_FETCHED_MESSAGE || kind == KESTREL_EVENT_FETCHED_VIEW)
+              EXPECT(event.position == fetched++);
+            provisional |= kind == KESTREL_EVENT_PROVISIONAL;
+            if (kind == KESTREL_EVENT_FETCH_DONE) printf("%d %d\\n", provisional, fetched == end);
+          }
+          if (at == 5000) EXPECT(kestrel_replay(0, end = live) == KESTREL_OK && end > 19000);
+          if (at == 5000) EXPECT(kestrel_fetch_latest() == KESTREL_UNAVAILABLE);
+        }
+        """
+    )
+    assert said(duration_s=5.5) == ["0 1", "done"]

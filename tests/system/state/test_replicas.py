@@ -186,3 +186,33 @@ def test_a_campaign_finds_nothing_wrong(kestrel, vehicle, tmp_path):
 def test_a_mistake_in_the_table_is_named(kestrel, vehicle, keys, words):
     error = kestrel("analyze", vehicle(**keys), status=2).stderr
     assert words in error and "vehicle.toml:" in error
+
+
+def test_retention_goes_on_though_no_membership_has_a_second_checkpoint(kestrel, simulate, vehicle, tmp_path):
+    heavy = [stream("heavy", "radio", 5, "slow", bytes=100)]
+    path = vehicle(head="[hardware]\ndisk_retention_s = 1", streams=heavy, every_ms=30_000)
+    simulate(path, write_scenario(tmp_path, 45, fault("power_cycle", 10_000, for_ms=50, every_ms=10_000)))
+    log = json_lines(kestrel("log", tmp_path / "run").stdout)
+    assert 100 <= sum(line.get("stream") == "command" for line in log) < 2500
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [
+            crash("c1", 299),
+            fault("leave", 300, node="c0"),
+            crash("unit", 3000, restart_after_ms=9),
+        ],
+        [crash("unit", 300, restart_after_ms=100), crash("c1", 700), fault("leave", 701, node="c0")],
+    ],
+    ids=["between checkpoints", "during one"],
+)
+@pytest.mark.parametrize("replicas", [["c0", "radio", "unit"]])
+def test_a_leaver_that_must_stay_holds_up_no_checkpoint(
+    simulate, history_of, vehicle, tmp_path, faults, replicas
+):
+    path = vehicle(replicas=replicas, bytes=4000, every_ms=1000)
+    state = state_of(simulate(path, write_scenario(tmp_path, 8, *faults)))
+    assert history_of(tmp_path / "run", "--event", "refuse", "--node", "c0")
+    assert state["in_step"] == replicas and state["checkpoints"] >= 6
