@@ -28,6 +28,7 @@ LISTABLE = (
     "recovery/",
     "order/needless-restart",
     "no_silent_failure/needless-unknown",
+    "no_silent_failure/outcome-stands-still",
     "limit/",  # a test's own limit on a time
     "commands/analyze light.toml: the verdict",  # a vehicle that is not proved
 )

@@ -146,6 +146,9 @@ struct Holding {
     state_loaded,   // likewise
     state_in_step,  // as of `first`. `sum.weighted` is on_doubt's position plus 1, or 0.
     state_out_of_step,
+    // A fetch has begun, or has given an entry. It may read that range before it gives another.
+    fetch_moved,
+    fetch_over,
   };
   Nanos at{};
   Position first = 0;

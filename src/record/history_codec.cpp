@@ -162,7 +162,7 @@ void HistoryCodec::code_holding(Io& io, Holding& holding) {
     io.plain(Column::rare, holding.sum.plain);
     io.plain(Column::rare, holding.sum.weighted);
   }
-  if (holding.kind > Holding::Kind::state_out_of_step) throw_damaged("a kind is out of range");
+  if (holding.kind > Holding::Kind::fetch_over) throw_damaged("a kind is out of range");
   check_nodes(holding.node < kMaxNodes ? only(holding.node) : 0);
 }
 

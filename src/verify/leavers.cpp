@@ -55,8 +55,10 @@ void Leavers::judge_stay(NodeId node, const record::Delivery& delivery) {
   const Conditions& now = context_->situation.timeline().now();
   // A gateway may pass readings on while it must stay, but they are no reason to stay until they are overdue.
   const Nanos overdue = delivery.at - context_->vehicle.hardware.accept_time();
-  const bool free = now.within_bound && !submits_->any_open(node, overdue) &&
-                    majority(now.members() & ~leaving(), context_->vehicle.computers());
+  // Of leavers that the group cannot all spare, any may be the one to go.
+  const bool free =
+      now.within_bound && !submits_->any_open(node, overdue) &&
+      majority(now.members() & ~only(node) & ~(leaving() & reported_), context_->vehicle.computers());
   Nanos& since = free_since_[node];
   since = free ? std::min(since, delivery.at) : kNever;
   if (delivery.at - since <= kRemovalTimesToLeave * context_->vehicle.bound.grace()) return;

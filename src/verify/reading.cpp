@@ -64,6 +64,7 @@ bool Reading::advance(Nanos to) {
       submits_.sweep();
       gateways_.sweep();
       states_.sweep();
+      if (keeps_log_) standstills_.sweep();
       if (keeps_log_) labels_.sweep();
       // A stretch with no lines at all needs no sweeps.
       next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
@@ -87,6 +88,7 @@ std::unique_ptr<Reading> Reading::copy() const {
   other->syncs_ = syncs_;
   other->gateways_ = gateways_;
   other->states_ = states_;
+  other->standstills_ = standstills_;
   other->labels_ = labels_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
@@ -131,6 +133,7 @@ void Reading::on_life(NodeId node, std::uint32_t life) {
 void Reading::on_event(const record::Event& event) {
   gateways_.on_event(event);
   states_.on_event(event);
+  standstills_.on_event(event);
   Situation& situation = context_.situation;
   if (event.kind == record::EventKind::submit) {
     context_.rates.on_submit(event, situation);
@@ -184,9 +187,9 @@ void Reading::on_fault(const record::Fault& fault) {
   states_.on_fault(fault);
   if (fault.node != kNoNode) {
     if (fault.kind == FaultKind::plan_refused) context_.verdict.plans_refused |= only(fault.node);
-    if (fault.kind == FaultKind::crash) submits_.on_crash(only(fault.node));
+    if (fault.kind == FaultKind::crash) on_crash(only(fault.node));
   }
-  if (fault.kind == FaultKind::power_cycle) submits_.on_crash(context_.vehicle.all_nodes());
+  if (fault.kind == FaultKind::power_cycle) on_crash(context_.vehicle.all_nodes());
 
   context_.verdict.finished = false;  // a run that goes on after its end has been resumed
   if (fault.kind == FaultKind::omission && fault.node != kNoNode && context_.vehicle.hardware.is_stock()) {
@@ -203,6 +206,11 @@ void Reading::on_fault(const record::Fault& fault) {
   if (disks_harmed(fault) != 0) durability().on_replaced(disks_harmed(fault), refill_.copies());
 }
 
+void Reading::on_crash(NodeSet nodes) {
+  submits_.on_crash(nodes);
+  standstills_.on_crash(nodes);
+}
+
 // A resume begins with a power cycle, which must not excuse what the part before it left undone.
 void Reading::end_part(Nanos at) {
   const auto part = context_.parts.find(floor<std::chrono::microseconds>(at));
@@ -217,6 +225,7 @@ void Reading::end_part(Nanos at) {
 
 void Reading::on_holding(const record::Holding& holding) {
   if (!keeps_log_) return;
+  if (holding.kind >= record::Holding::Kind::fetch_moved) return standstills_.on_holding(holding);
   if (holding.kind >= record::Holding::Kind::state_reset) return states_.on_holding(holding);
   if (holding.kind == record::Holding::Kind::inventory) {
     refill_.catch_up();

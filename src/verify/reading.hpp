@@ -11,6 +11,7 @@
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
 #include "verify/refill.hpp"
+#include "verify/standstills.hpp"
 #include "verify/states.hpp"
 #include "verify/sure_syncs.hpp"
 
@@ -58,9 +59,10 @@ class Reading {
   [[nodiscard]] const BlockDigests& delivered() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,
-                       gateways_, states_, labels_, refill_, syncs_, next_sweep_);
+                       gateways_, states_, standstills_, labels_, refill_, syncs_, next_sweep_);
 
  private:
+  void on_crash(NodeSet nodes);
   void end_part(Nanos at);
   [[nodiscard]] Durability& durability() const;
   void keep(BusId bus);
@@ -75,6 +77,7 @@ class Reading {
   SureSyncs syncs_{context_.vehicle.computers()};
   Gateways gateways_{context_, keeps_log_};
   States states_{context_};
+  Standstills standstills_{context_, submits_};
   Labels labels_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;

@@ -123,6 +123,18 @@ Nanos Submits::oldest_open() const {
   return oldest;
 }
 
+std::map<NodeId, Nanos> Submits::open_before(Nanos time) const {
+  std::map<NodeId, Nanos> oldest;
+  for (const Stream& stream : streams_) {
+    const auto open = std::ranges::find_if(
+        stream.messages, [&](const Message& one) { return one.ended == kNever || one.submitted >= time; });
+    if (open == stream.messages.end() || open->submitted >= time) continue;
+    Nanos& since = oldest.try_emplace(context_->vehicle.streams[open->stream].sender, kNever).first->second;
+    since = std::min(since, open->submitted);
+  }
+  return oldest;
+}
+
 void Submits::sweep() {
   judge_owed();
   const Nanos horizon = context_->situation.now() - kKept;

@@ -1,6 +1,7 @@
 // The messages that applications have submitted and not yet long finished with, and their outcomes.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -53,6 +54,8 @@ class Submits {
   [[nodiscard]] bool any_open(NodeId node, Nanos readings_until = kNever) const;
   // When the oldest message that has no outcome yet was submitted, or kNever.
   [[nodiscard]] Nanos oldest_open() const;
+  // By sender, when its oldest was submitted, if that was before `time`.
+  [[nodiscard]] std::map<NodeId, Nanos> open_before(Nanos time) const;
   // In submit order.
   std::vector<Message>& of_stream(StreamId stream) { return streams_[stream].messages; }
   Message* find(StreamId stream, std::uint32_t life, std::uint64_t n);

@@ -19,7 +19,7 @@ class Fetches : public StoryTest, public testing::WithParamInterface<int> {
       entry.stream = logged.stream;
       entry.size = logged.size;
       entry.data[0] ^= position == wrong ? 1 : 0;
-      report_.on_fetched(position, entry);
+      report_.on_fetched(now, position, entry);
     }
   }
 
