@@ -10,8 +10,8 @@
 
 #include "bridge/connection.hpp"
 #include "bridge/foreign_node.hpp"
-#include "bridge/peer_user.hpp"
 #include "link/address.hpp"
+#include "os/socket_users.hpp"
 #include "trace/sighting.hpp"
 #include "wire/notation.hpp"
 
@@ -110,7 +110,7 @@ class Server {
     while (clients_.size() < kMostClients) {
       link::Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!socket) return;
-      if (const std::optional<uid_t> user = user_of_peer(socket.get());
+      if (const std::optional<uid_t> user = os::user_of_peer(socket.get());
           user != ::geteuid() && user != uid_t{0}) {
         if (++refusals_ <= kMostShown)
           tell_user("refused a client: {}",

@@ -22,7 +22,8 @@ class LinkCommand final : public Command {
          "The UDP port of 127.0.0.1 that takes commands, or HOST:PORT; vehicle I adds I - 1", kRequired},
         {"--telemetry", &options_.telemetry, "HOST:PORT for telemetry and outcomes; vehicle I adds I - 1",
          kRequired},
-        {"--stream", &options_.streams, "NAME,...: only the telemetry of these streams"}};
+        {"--stream", &options_.streams, "NAME,...: only the telemetry of these streams"},
+        {"--allow-user", &options_.users, "NAME,...: other users of this machine who may command, or any"}};
   }
 
   int run() override {

@@ -17,9 +17,8 @@ struct Note {
     command,  // the only one that goes to the bus
     message,
     outcome,
-    // The run is over, and no command that still lacks an outcome was sent. Its position counts the messages
-    // for which the channel had no room.
-    end,
+    end,      // the run is over, and no command that still lacks an outcome was sent
+    dropped,  // its position counts more messages for which the channel had no room
   };
   Stamp stamp{};
   std::uint32_t number = 0;  // the link's for a command, or a message's count in its stream

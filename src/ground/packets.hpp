@@ -48,9 +48,10 @@ enum class Reason : std::uint8_t {
   bad_header,
   bad_apid,
   bad_length,
+  bad_user,
 };
 inline constexpr auto kReasonNames = std::to_array<std::string_view>(
-    {"sender_down", "no_run", "link_lost", "bad_header", "bad_apid", "bad_length"});
+    {"sender_down", "no_run", "link_lost", "bad_header", "bad_apid", "bad_length", "bad_user"});
 constexpr Reason reason_of(Refusal refusal) { return static_cast<Reason>(static_cast<int>(refusal) + 1); }
 
 struct Outcome {

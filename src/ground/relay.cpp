@@ -15,8 +15,13 @@ constexpr std::size_t kMostOpen = NoteChannel::kMostBacklog / (sizeof(Note) + kM
 
 }  // namespace
 
-Relay::Relay(os::EventLoop& loop, std::filesystem::path folder, os::Fd commands, const Endpoint& ground)
-    : loop_(loop), folder_(std::move(folder)), commands_(std::move(commands)), downlink_(ground) {
+Relay::Relay(os::EventLoop& loop, std::filesystem::path folder, os::Fd commands, const Endpoint& ground,
+             Senders& senders)
+    : loop_(loop),
+      folder_(std::move(folder)),
+      commands_(std::move(commands)),
+      downlink_(ground),
+      senders_(senders) {
   watch_commands();
 }
 
@@ -73,6 +78,7 @@ void Relay::hear_bus() try {
   const std::function<void(const Note&, ByteSpan)> take = std::bind_front(&Relay::take_note, this);
   for (int batch = 0; batch < kShare && bus_ready_; ++batch) bus_ready_ = bus_->receive(take);
 } catch (const link::LinkError&) {
+  counts_.is_cut_short = !has_heard_the_end_;
   end();
 }
 
@@ -81,10 +87,11 @@ void Relay::take_note(const Note& note, ByteSpan bytes) {
   if (note.kind == Note::Kind::message) {
     ++counts_.messages;
     put_telemetry(downlink_.next(), apids_.of(note.stream), note.number, note.stamp, bytes);
-  } else if (note.kind == Note::Kind::end) {
+  } else if (note.kind == Note::Kind::dropped) {
     counts_.messages += note.stamp.position;
     counts_.dropped += note.stamp.position;
-    winding_down_ = true;
+  } else if (note.kind == Note::Kind::end) {
+    has_heard_the_end_ = winding_down_ = true;
     answer_open({Verdict::refused, Reason::no_run});
   } else if (const auto command = open_.extract(note.number)) {
     answer(command.mapped(), note.outcome, note.stamp);
@@ -92,17 +99,30 @@ void Relay::take_note(const Note& note, ByteSpan bytes) {
 }
 
 void Relay::hear_commands() {
-  std::array<std::uint8_t, kPrimaryHeaderBytes + kMaxMessageBytes + 1>
-      room;  // a longer one is still too long
-  for (int datagram = 0; datagram < kShare && commands_ready_; ++datagram) {
-    const ssize_t size = ::recv(commands_.get(), room.data(), room.size(), 0);
+  struct Datagram {
+    std::array<std::uint8_t, kPrimaryHeaderBytes + kMaxMessageBytes + 1>
+        room;  // a longer one is too long too
+    ssize_t size;
+    sockaddr_storage from;
+  };
+  std::array<Datagram, kShare> datagrams;
+  std::size_t count = 0;
+  while (count < datagrams.size() && commands_ready_) {
+    auto& [room, size, from] = datagrams[count];
+    socklen_t length = sizeof from;
+    size =
+        ::recvfrom(commands_.get(), room.data(), room.size(), 0, reinterpret_cast<sockaddr*>(&from), &length);
     commands_ready_ = size >= 0;
-    if (commands_ready_) take_command(std::span(room).first(size));
+    count += commands_ready_ ? 1 : 0;
   }
+  senders_.look_again();
+  for (const Datagram& one : std::span(datagrams).first(count))
+    take_command(std::span(one.room).first(one.size), Endpoint(one.from));
 }
 
-void Relay::take_command(ByteSpan datagram) {
+void Relay::take_command(ByteSpan datagram, const Endpoint& from) {
   const Label label = label_of(datagram);
+  if (!senders_.may_command(from)) return answer(label, {Verdict::rejected, Reason::bad_user}, {time_});
   if (vehicle_.nodes.empty()) return answer(label, {Verdict::refused, Reason::no_run}, {});
   const std::variant<Command, Reason> read = read_command(datagram, vehicle_, apids_);
   if (const Reason* flaw = std::get_if<Reason>(&read))

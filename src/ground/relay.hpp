@@ -5,7 +5,7 @@
 #include <map>
 
 #include "ground/notes.hpp"
-#include "ground/udp.hpp"
+#include "ground/senders.hpp"
 #include "link/messages.hpp"
 
 namespace kestrel::ground {
@@ -14,13 +14,15 @@ struct Counts {
   std::array<std::uint64_t, kVerdictNames.size()> outcomes{};
   std::uint64_t messages = 0;  // that the node delivered
   std::uint64_t dropped = 0;   // of those and the outcomes, before they reached the network
+  bool is_cut_short = false;   // the bus has gone without its last note, so more may be missing
 };
 
 class Relay {
  public:
   enum class State : std::uint8_t { absent, greeting, linked, over };
 
-  Relay(os::EventLoop& loop, std::filesystem::path folder, os::Fd commands, const Endpoint& ground);
+  Relay(os::EventLoop& loop, std::filesystem::path folder, os::Fd commands, const Endpoint& ground,
+        Senders& senders);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
 
@@ -48,7 +50,7 @@ class Relay {
   void hear_bus();
   void take_note(const Note& note, ByteSpan bytes);
   void hear_commands();
-  void take_command(ByteSpan datagram);
+  void take_command(ByteSpan datagram, const Endpoint& from);
   void answer(Label command, Outcome outcome, Stamp stamp);
   void answer_open(Outcome outcome);
   void end();
@@ -58,6 +60,7 @@ class Relay {
   std::filesystem::path folder_;
   os::Fd commands_;
   Downlink downlink_;
+  Senders& senders_;
   State state_ = State::absent;
   std::optional<NoteChannel> bus_;
   os::EventLoop::Watch commands_watch_;
@@ -65,6 +68,7 @@ class Relay {
   bool commands_ready_ = false;
   bool bus_ready_ = false;
   bool winding_down_ = false;
+  bool has_heard_the_end_ = false;
   vehicle::Vehicle vehicle_;
   Apids apids_{vehicle_};
   std::map<std::uint32_t, Label> open_;  // by their numbers

@@ -39,7 +39,7 @@ class Station {
     if (!greeted) return;
     auto& [channel, welcome] = *greeted;
     if (welcome.setup) {
-      relays_.emplace_back(loop_, options_.folder, std::move(first), ground_)
+      relays_.emplace_back(loop_, options_.folder, std::move(first), ground_, senders_)
           .adopt(std::move(channel), welcome);
       require_no_loop(1);
     } else {
@@ -80,7 +80,7 @@ class Station {
       const std::size_t place = relays_.size();
       relays_.emplace_back(loop_, options_.folder / name,
                            place == 0 ? std::exchange(first, os::Fd()) : commands_.plus(place).listen(),
-                           ground_.plus(place));
+                           ground_.plus(place), senders_);
     }
     require_no_loop(relays_.size());
   }
@@ -133,14 +133,17 @@ class Station {
     std::string outcomes;
     for (std::size_t verdict = 0; const std::string_view name : kVerdictNames)
       outcomes += fmt::format("{}{} {}", outcomes.empty() ? "" : ", ", counts.outcomes[verdict++], name);
-    fmt::print("{}: commands: {}; telemetry: {} messages, {} packets dropped\n", relay.folder().string(),
-               outcomes, counts.messages, counts.dropped);
+    fmt::print(
+        "{}: commands: {}; telemetry: {} messages, {} packets dropped{}\n", relay.folder().string(), outcomes,
+        counts.messages, counts.dropped,
+        counts.is_cut_short ? ", and the rest is missing, since the run died or gave this link up" : "");
   }
 
   const LinkOptions& options_;
   const std::function<bool()>& interrupted_;
   Endpoint commands_{options_.commands};
   Endpoint ground_{options_.telemetry};
+  Senders senders_{options_.users};
   link::Hello hello_{.role = link::Role::ground, .names = {options_.node}};
   os::EventLoop loop_{os::EventLoop::Backend::epoll};
   std::list<Relay> relays_;

@@ -14,6 +14,7 @@ struct LinkOptions {
   std::vector<std::string> streams;  // of the telemetry, or none for all
   std::string commands;              // see Endpoint
   std::string telemetry;
+  std::vector<std::string> users;  // see Senders
 };
 
 // Returns when the run or the fleet has ended, or soon after `interrupted` says so. Throws

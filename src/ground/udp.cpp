@@ -46,11 +46,16 @@ bool Endpoint::hears(const Endpoint& there) const {
   };
   if (port() != there.port()) return false;
   if (!is_any(*this)) return is_any(there) || text() == there.text();
-  // Only an address of this machine can be bound.
-  Endpoint host = there;
+  return there.is_this_machine();
+}
+
+// Only an address of this machine can be bound.
+bool Endpoint::is_this_machine() const {
+  Endpoint host = *this;
   reinterpret_cast<sockaddr_in&>(host.address_).sin_port = 0;
   const os::Fd probe(::socket(host.address_.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&host.address_), sizeof address_) == 0;
+  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&host.address_), sizeof address_) == 0 ||
+         errno != EADDRNOTAVAIL;
 }
 
 os::Fd Endpoint::open(int (*tie)(int, const sockaddr*, socklen_t), std::string_view purpose) const {

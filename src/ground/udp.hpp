@@ -15,6 +15,7 @@ class Endpoint {
   explicit Endpoint(const std::string& text);
   // Where that socket is bound.
   explicit Endpoint(const os::Fd& socket);
+  explicit Endpoint(const sockaddr_storage& address) : address_(address) {}
 
   // So many ports further on.
   [[nodiscard]] Endpoint plus(std::uint64_t ports) const;
@@ -22,6 +23,7 @@ class Endpoint {
   [[nodiscard]] std::string text() const;
   // Whether a socket that is bound here would get what is sent there.
   [[nodiscard]] bool hears(const Endpoint& there) const;
+  [[nodiscard]] bool is_this_machine() const;
   [[nodiscard]] os::Fd listen() const;
   [[nodiscard]] os::Fd connect() const;
 

@@ -120,12 +120,6 @@ class Telemetry {
                                                                        signal);
       if (!place.in_sequence) set_apart(entry, stream, place);
     }
-    // No type has both a scale and labels, so such a signal is read twice.
-    for (const Place& place : places) {
-      if (place.signal == nullptr || !can_enumerate(*place.signal) || is_enumeration(*place.signal)) continue;
-      set_apart(add_parameter(entries, stream, place.signal->name + "_label"), stream, place);
-      add_enumerated_type(types_, Use::parameter, last_type(), *place.signal);
-    }
     names_.clear();
   }
 
@@ -180,8 +174,11 @@ class Commands {
     const std::vector<Case> cases = stream.signals.empty() ? std::vector<Case>() : cases_of(stream);
     for (const Case& one : cases) {
       begin(stream, apid, one.suffix);
-      for (const Place& place : lay_out(one.arguments, stream.bytes, false))
-        place.signal != nullptr ? add_signal(place) : add_fixed("fixed", one.data, place);
+      for (const Place& place : lay_out_command(one.arguments, stream.bytes)) {
+        const pugi::xml_node entry =
+            place.signal != nullptr ? add_signal(*place.signal) : add_fixed("fixed", one.data, place);
+        if (!place.in_sequence) locate(entry, kPrimaryHeaderBytes, place);
+      }
     }
     begin(stream, apid, cases.empty() ? "" : "_bytes");
     if (stream.bytes == 0) {
@@ -212,13 +209,13 @@ class Commands {
       add_fixed(word, header, {nullptr, std::exchange(first, first + 16), 16});
   }
 
-  void add_fixed(const char* name, ByteSpan bytes, const Place& place) {
+  pugi::xml_node add_fixed(const char* name, ByteSpan bytes, const Place& place) {
     const Signal bits{name, place.first_bit ^ 7, place.bits, vehicle::ByteOrder::big};
     const auto value = static_cast<std::uint64_t>(vehicle::decode_raw({&bits, 1}, bytes).at(0).value);
-    add_element(entries_, "FixedValueEntry",
-                {{"name", argument_names_.take(name)},
-                 {"binaryValue", fmt::format("{:0{}X}", value, (place.bits + 7) / 8 * 2)},
-                 {"sizeInBits", std::to_string(place.bits)}});
+    return add_element(entries_, "FixedValueEntry",
+                       {{"name", argument_names_.take(name)},
+                        {"binaryValue", fmt::format("{:0{}X}", value, (place.bits + 7) / 8 * 2)},
+                        {"sizeInBits", std::to_string(place.bits)}});
   }
 
   pugi::xml_node add_argument(const std::string& wanted) {
@@ -230,12 +227,11 @@ class Commands {
     return add_element(entries_, "ArgumentRefEntry", {{"argumentRef", name}});
   }
 
-  void add_signal(const Place& place) {
-    const Signal& signal = *place.signal;
+  pugi::xml_node add_signal(const Signal& signal) {
     const pugi::xml_node entry = add_argument(signal.name);
-    if (!place.in_sequence) locate(entry, kPrimaryHeaderBytes, place);
     (is_enumeration(signal) ? add_enumerated_type : add_number_type)(types_, Use::argument, last_type_,
                                                                      signal);
+    return entry;
   }
 
   pugi::xml_node types_;

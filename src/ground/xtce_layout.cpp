@@ -104,6 +104,19 @@ std::vector<Place> lay_out(std::span<const Signal* const> signals, int bytes, bo
   return places;
 }
 
+std::vector<Place> lay_out_command(std::span<const Signal* const> arguments, int bytes) {
+  std::vector<Place> places = lay_out(arguments, bytes, false);
+  bool swapped = false;
+  const auto is_at_risk = [&](const Place& place) {
+    if (place.signal != nullptr) swapped = is_swapped(*place.signal);
+    return place.signal == nullptr && swapped && (place.first_bit | place.bits) % 8 != 0;
+  };
+  if (std::ranges::none_of(places, is_at_risk)) return places;
+  std::ranges::stable_partition(places, [](const Place& place) { return place.signal == nullptr; });
+  for (Place& place : places) place.in_sequence = false;
+  return places;
+}
+
 std::vector<Case> cases_of(const vehicle::Stream& stream) {
   std::vector<Case> cases;
   add_cases(cases, stream, {}, "");

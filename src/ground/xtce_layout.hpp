@@ -24,6 +24,9 @@ struct Place {
 // overlap another or, with `conditional`, have a multiplexer. Those follow their multiplexers.
 std::vector<Place> lay_out(std::span<const vehicle::Signal* const> signals, int bytes, bool conditional);
 
+// Likewise, but fixed bits come first if Yamcs would write them in the byte order of the argument before.
+std::vector<Place> lay_out_command(std::span<const vehicle::Signal* const> arguments, int bytes);
+
 // One setting of a stream's multiplexers.
 struct Case {
   std::string suffix;                             // their labels or values

@@ -11,6 +11,8 @@ namespace {
 using vehicle::number_text;
 using vehicle::SignalType;
 
+constexpr int kWidestEnumeration = 8;  // bits, since it lists every value
+
 bool is_scaled(const vehicle::Signal& signal) { return signal.scale != 1 || signal.offset != 0; }
 
 // XTCE's integers are signed, and have 64 bits.
@@ -68,17 +70,24 @@ std::string XtceNames::take(std::string_view wanted) {
   return name;
 }
 
-bool can_enumerate(const vehicle::Signal& signal) {
-  return std::ranges::any_of(signal.labels, [&](const auto& label) { return can_list(signal, label.first); });
-}
-
+// States are numbered from 0 or 1, while a number's special values lie elsewhere or stand alone.
 bool is_enumeration(const vehicle::Signal& signal) {
-  return can_enumerate(signal) && !is_scaled(signal) && signal.unit.empty();
+  const auto labelled = std::ranges::count_if(
+      signal.labels, [](const auto& label) { return label.first >= 0 && label.first <= 2; });
+  return labelled >= std::min(signal.bits, 2) && signal.bits <= kWidestEnumeration && !is_scaled(signal) &&
+         signal.unit.empty();
 }
 
 void add_number_type(pugi::xml_node set, Use use, const std::string& name, const vehicle::Signal& signal) {
   const bool is_whole = signal.type != SignalType::ieee_float && !is_scaled(signal);
   pugi::xml_node type = add_type(set, use, is_whole ? "Integer" : "Float", name, signal.unit);
+  std::vector<std::string> labels;
+  for (const auto& [raw, label] : signal.labels)
+    labels.push_back(fmt::format("{} is {}", number_text(raw), label));
+  if (!labels.empty()) {
+    type.prepend_move(add_element(type, "LongDescription")).text() =
+        vehicle::xml_text(fmt::format("Raw values: {}", fmt::join(labels, "; "))).c_str();
+  }
   type.append_attribute("sizeInBits") = is_whole && signal.bits <= 32 ? 32 : 64;
   if (is_whole) type.append_attribute("signed") = signal.type == SignalType::signed_integer;
   const pugi::xml_node encoding = add_encoding(type, signal);
@@ -96,9 +105,13 @@ void add_enumerated_type(pugi::xml_node set, Use use, const std::string& name,
   const pugi::xml_node type = add_type(set, use, "Enumerated", name);
   add_encoding(type, signal);
   const pugi::xml_node list = add_element(type, "EnumerationList");
-  for (const auto& [raw, label] : signal.labels) {
-    if (can_list(signal, raw))
-      add_element(list, "Enumeration", {{"value", number_text(raw)}, {"label", label}});
+  // A reader rejects a packet with a value that is not listed.
+  const auto [low, high] = signal.raw_range();
+  for (int raw = static_cast<int>(low); raw <= high; ++raw) {
+    const auto label = signal.labels.find(raw);
+    add_element(list, "Enumeration",
+                {{"value", std::to_string(raw)},
+                 {"label", label != signal.labels.end() ? label->second : fmt::format("raw {}", raw)}});
   }
 }
 

@@ -24,9 +24,7 @@ class XtceNames {
 
 enum class Use : std::uint8_t { parameter, argument };
 
-// It has labels that XTCE can list.
-bool can_enumerate(const vehicle::Signal& signal);
-// It has nothing but those to go by: no scale, offset or unit.
+// Its labels name states. Any other signal is a number, since no type of XTCE is both.
 bool is_enumeration(const vehicle::Signal& signal);
 
 // Each adds a type to a ParameterTypeSet or an ArgumentTypeSet.

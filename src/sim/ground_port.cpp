@@ -44,7 +44,17 @@ void GroundPort::visit(bool held) {
     simulation_.engine().catch_up(nodes);
     give_up_on_the_dead();
   }
-  for (const auto& link : links_) link->notes.flush();
+  for (const auto& link : links_) {
+    // Not at each visit to a link that has stopped, whose backlog would grow without end.
+    if (link->notes.backlog() < ground::NoteChannel::kMostBacklog) tell_of_drops(*link);
+    link->notes.flush();
+  }
+}
+
+void GroundPort::tell_of_drops(Link& link) {
+  if (link.dropped == 0) return;
+  link.notes.add(
+      {.stamp = {.position = std::exchange(link.dropped, 0)}, .kind = ground::Note::Kind::dropped});
 }
 
 void GroundPort::greet(link::Client client) {
@@ -178,6 +188,7 @@ void GroundPort::on_lines(const node::Reply& lines) {
                        const std::uint32_t count = link->counts[stream]++;
                        if (link->notes.backlog() >= ground::NoteChannel::kMostBacklog)
                          return void(++link->dropped);
+                       tell_of_drops(*link);
                        link->notes.add({.stamp = {by.at, position},
                                         .number = count,
                                         .stream = stream,
@@ -226,7 +237,8 @@ void GroundPort::finish() {
   give_up_on_the_dead();
   for (const auto& link : std::exchange(links_, {})) {
     ground::NoteChannel& notes = link->notes;
-    notes.add({.stamp = {simulation_.vehicle_time(), link->dropped}, .kind = ground::Note::Kind::end});
+    tell_of_drops(*link);
+    notes.add({.stamp = {simulation_.vehicle_time()}, .kind = ground::Note::Kind::end});
     do {
       notes.flush();
     } while (notes.backlog() != 0 && os::is_ready(notes.channel().fd(), POLLOUT, kLastPatience));

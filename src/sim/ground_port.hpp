@@ -31,8 +31,8 @@ class GroundPort final : LineTap {
     NodeId node = kNoNode;
     std::vector<bool> wanted{};           // by stream
     std::vector<std::uint32_t> counts{};  // likewise
-    std::uint64_t dropped = 0;
-    os::EventLoop::Watch watch{};  // empty once it has gone
+    std::uint64_t dropped = 0;            // messages that it has not been told of
+    os::EventLoop::Watch watch{};         // empty once it has gone
   };
   struct Command {
     std::weak_ptr<Link> from;
@@ -52,6 +52,7 @@ class GroundPort final : LineTap {
 
   void greet(link::Client client);
   void hear(const std::shared_ptr<Link>& link);
+  static void tell_of_drops(Link& link);
   void queue(Command command);
   [[nodiscard]] Nanos due(StreamId stream, const Lane& lane) const;
   std::vector<Command> take_due();

@@ -15,7 +15,7 @@ VERDICTS = "accepted", "refused", "unknown", "rejected"
 REASONS = dict(
     enumerate([None, "not_member", "no_quorum", "over_rate", "queue_full", "excluded", "corrupted"])
 )
-REASONS |= dict(enumerate(["sender_down", "no_run", "link_lost", "bad_header", "bad_apid", "bad_length"], 32))
+REASONS |= dict(enumerate("sender_down no_run link_lost bad_header bad_apid bad_length bad_user".split(), 32))
 
 
 class Telemetry(NamedTuple):

@@ -1,6 +1,8 @@
 """Reads and writes packets by an XTCE file alone. It knows only what `kestrel export` uses of XTCE.
 
 It also holds the file to the order of elements that XTCE 1.2's schema has, and to its rules for names.
+Like space_packet_parser, it knows only an enumeration's listed values. Like Yamcs, it writes a fixed value in the
+byte order of the argument before.
 """
 
 import operator
@@ -11,9 +13,9 @@ from xml.etree import ElementTree
 NAMESPACE = "{http://www.omg.org/spec/XTCE/20180204}"
 ORDER = (
     "TelemetryMetaData CommandMetaData ParameterTypeSet ParameterSet ContainerSet ArgumentTypeSet "
-    "MetaCommandSet UnitSet IntegerDataEncoding FloatDataEncoding BinaryDataEncoding EnumerationList "
-    "ValidRangeSet ArgumentList CommandContainer EntryList BaseContainer LocationInContainerInBits "
-    "IncludeCondition ParameterInstanceRef ComparisonOperator Value"
+    "MetaCommandSet LongDescription UnitSet IntegerDataEncoding FloatDataEncoding BinaryDataEncoding "
+    "EnumerationList ValidRangeSet ArgumentList CommandContainer EntryList BaseContainer "
+    "LocationInContainerInBits IncludeCondition ParameterInstanceRef ComparisonOperator Value"
 ).split()
 MAY_BE_EMPTY = "UnitSet", "EntryList"
 OPERATORS = {"==": operator.eq, ">=": operator.ge, "<=": operator.le}
@@ -100,7 +102,8 @@ class Xtce:
                 if encoding_of(kind).get("encoding") == "twosComplement":
                     raw -= int(bits[0]) << len(bits)
                 raws[parameter.get("name")] = raw
-                values[parameter.get("shortDescription")] = labels_of(kind).get(raw, calibrate(kind, raw))
+                labels = labels_of(kind)
+                values[parameter.get("shortDescription")] = labels[raw] if labels else calibrate(kind, raw)
             heirs = [
                 one
                 for one in self.containers.values()
@@ -119,16 +122,19 @@ class Xtce:
         command, packet, reached = self.commands[name], bytearray(), 0
         kinds = {one.get("name"): self.types[one.get("argumentTypeRef")] for one in command.iter("Argument")}
         assert kinds.keys() == given.keys()
+        swapped = False
         for entry in command.find("CommandContainer/EntryList"):
             first = int(entry.findtext("LocationInContainerInBits/FixedValue") or reached)
             if entry.tag == "FixedValueEntry":
                 raw = int(entry.get("binaryValue"), 16)
-                spots = [
-                    (bit // 8, 7 - bit % 8) for bit in range(first, first + int(entry.get("sizeInBits")))
-                ]
+                span = range(first, first + int(entry.get("sizeInBits")))
+                spots = [(bit // 8, 7 - bit % 8) for bit in span]
+                if swapped and (span.start | span.stop) % 8:
+                    spots = [divmod(bit, 8) for bit in reversed(span)]
             else:
                 kind = kinds[entry.get("argumentRef")]
                 raw, spots = self.raw_of(kind, given[entry.get("argumentRef")]), places(kind, first)
+                swapped = encoding_of(kind).get("byteOrder") == "leastSignificantByteFirst"
             for weight, (byte, bit) in enumerate(reversed(spots)):
                 packet.extend(bytes(max(byte + 1 - len(packet), 0)))
                 packet[byte] = packet[byte] & ~(1 << bit) | (raw >> weight & 1) << bit

@@ -267,6 +267,67 @@ def test_a_stopped_link_holds_nothing_up_and_the_gap_shows(kestrel, start, groun
     assert int(link.output().split()[-3]) > 1000
 
 
+@pytest.fixture
+def stopped_link(kestrel, start, out, tmp_path):
+    """A run and its link, which has been stopped for long enough to lose thousands of messages."""
+    vehicle = write_vehicle(tmp_path, "fd")
+    vehicle.write_text(vehicle.read_text().replace("bytes = 4\nperiod_ms = 50", "bytes = 256\nperiod_ms = 2"))
+    run, link = start(100, "--in-process", vehicle=vehicle, link_options=["--stream", "level"])
+    link.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: process_state(link.process.pid) == "T", "the link's stop")
+    kestrel("step", out, 12)
+    return run, link
+
+
+def test_an_interrupted_link_counts_what_it_has_lost(kestrel, stopped_link, ground, out):
+    _, link = stopped_link
+    link.process.send_signal(signal.SIGCONT)
+
+    def has_caught_up():
+        kestrel("step", out, 0.01)
+        return any(one.t > 12_000_000 for one in ground.messages())
+
+    eventually(has_caught_up, "new telemetry")
+    link.process.terminate()
+    link.wait()
+    assert int(link.output().split()[-3]) > 1000
+
+
+def test_a_link_that_its_run_has_given_up_says_so(stopped_link):
+    run, link = stopped_link
+    run.interrupt()
+    link.process.send_signal(signal.SIGCONT)
+    link.wait()
+    assert "the rest is missing" in link.output()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a client as another user")
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("allowed", [None, "nobody", "any"])
+def test_another_user_commands_only_if_named(kestrel, start, ground, out, allowed, closes):
+    run, link = start(0.2, link_options=["--allow-user", allowed] if allowed else [])
+    link.process.send_signal(signal.SIGSTOP)
+    client = (
+        "import socket, sys; port = socket.socket(type=socket.SOCK_DGRAM);"
+        f"port.sendto({command(101, 7, b'')}, ('127.0.0.1', {ground.commands})); print(flush=True); sys.stdin.read()"
+    )
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    with subprocess.Popen(["/usr/bin/python3", "-c", client], user="nobody", cwd="/", **pipes) as other:
+        other.stdout.readline()
+        if closes:
+            other.communicate()
+        link.process.send_signal(signal.SIGCONT)
+        await_taken(ground)
+    is_taken = allowed == "any" or (allowed == "nobody" and not closes)
+    if is_taken:
+        await_journal(out, 1)
+    kestrel("continue", out)
+    run.wait()
+    link.wait()
+    ground.finish()
+    assert results(ground) == {(101, 7): ("accepted", None) if is_taken else ("rejected", "bad_user")}
+
+
 def test_an_absent_ground_holds_nothing_up_and_misses_nothing_once_back(kestrel, binary, start, ground, out):
     run, _ = start(0.5)
     with Ground() as late:
@@ -313,6 +374,7 @@ def test_wrong_options_are_refused(kestrel, start, ground, out):
 
     assert 'no node "mast"' in refusal(node="mast")
     assert 'no stream "pong"' in refusal(more=["--stream", "pong"])
+    assert 'no user "no one"' in refusal(more=["--allow-user", "no one"])
     assert "Address already in use" in refusal(commands=ground.commands)
     assert "HOST:PORT" in refusal(telemetry=70000)
     with Ground() as other:

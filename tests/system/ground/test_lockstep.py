@@ -108,6 +108,15 @@ def test_one_command_strikes_all_at_one_time(kestrel, history_of, flying, out, t
     kestrel("diff", out / "vehicle-002", tmp_path / "again")
 
 
+def test_a_send_that_finds_its_sender_dead_is_told(kestrel, flying, out):
+    kestrel("inject", out, "--vehicle", 2, "crash", "node=radio")
+    kestrel("inject", out, "--vehicle", "all", "send", "stream=ping", "at_ms=100")
+    eventually(lambda: "had no effect" in flying.output(), "the miss")
+    flying.interrupt()
+    (line,) = (line for line in flying.output().splitlines() if "had no effect" in line)
+    assert "vehicle-002: the send at" in line and line.endswith("radio is not running")
+
+
 @pytest.mark.parametrize("how", ["step", "signal"])
 def test_it_goes_on_without_a_held_vehicle_and_takes_it_back(kestrel, flying, out, how):
     bus = json.loads((out / "vehicle-002/pids.json").read_text())["bus"]

@@ -89,8 +89,7 @@ def test_telemetry_decodes_to_the_historys_signals(linked, history_of, tmp_path)
             key: float("nan") if value is None else value for key, value in line.get("signals", {}).items()
         }
         if name == "pa.ges":
-            expected["page"] = pages.get(expected["page"], 3)
-            assert (values.pop("level_label") == "invalid") == (expected["level"] == -6)
+            expected["page"] = pages.get(expected["page"], "raw 3")
         elif name == "pa_ges":
             expected["data"] = bytes.fromhex(line["data"])
         got = {key: value for key, value in values.items() if key.islower() and key != "spare"}
@@ -144,6 +143,33 @@ def test_commands_encode_to_what_the_vehicle_gets(linked, history_of, tmp_path):
     ]
     assert outcomes == [("rejected", "bad_length", 1)] + 5 * [("accepted", "none", 1)]
     assert "its command takes only bytes" in remarks
+
+
+def test_a_number_with_a_label_is_read_in_sequence_at_any_value(linked, history_of, tmp_path):
+    signals = [
+        dict(name="stars", start_bit=0, bits=8, labels={255: "invalid"}),
+        dict(name="celsius", start_bit=8, bits=8, offset=-40, labels={255: "invalid"}),
+        dict(name="mode", start_bit=16, bits=8, labels={0: "off", 1: "on"}),
+    ]
+    xtce, packets, _ = linked([stream("status", 3, signals)])
+    assert not xtce.root.findall(".//LocationInContainerInBits")
+    assert xtce.types["status_stars_Type"].findtext("LongDescription") == "Raw values: 255 is invalid"
+    sent = [line["signals"] for line in history_of(tmp_path / "run", "--node", "b", "--event", "deliver")]
+    names = {0: "off", 1: "on"}
+    assert [(one["stars"], one["celsius"], one["mode"]) for name, one in packets if name == "status"] == [
+        (one["stars"], one["celsius"], names.get(one["mode"], f"raw {one['mode']}")) for one in sent
+    ] and len(sent) > 10
+
+
+def test_a_command_keeps_its_opcode_after_a_little_endian_argument(linked, history_of, tmp_path):
+    signals = [
+        dict(name="target", start_bit=0, bits=16, multiplexer="opcode", when=[1]),
+        dict(name="valve", start_bit=16, bits=4),
+        dict(name="opcode", start_bit=20, bits=4, labels={0: "close", 1: "move"}),
+    ]
+    streams = [stream("order", 3, signals, ground=True)]
+    linked(streams, lambda xtce: [xtce.encode("order_move", target=1000, valve=3)])
+    assert [line["data"] for line in history_of(tmp_path / "run", "--event", "submit")] == ["e80313"]
 
 
 def test_a_plain_device_is_commanded_and_heard_through_either_gateway(linked, history_of, tmp_path):
