@@ -125,13 +125,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   // The attempts too, which finds any damage in the volume that is to be added to.
   reader.replay(parts, {.from = parts.empty() ? reader.checkpoint_before(kNever) : kLongAgo});
   parts.finish();
-  for (const auto& [disk, reach] : marked) {
-    if (!parts.eras.rules_out(reach, info.vehicle)) continue;
-    throw InputError(fmt::format(
-        "the record is older than some entries on {}; if a backup was unpacked over this folder, unpack it "
-        "into an empty one",
-        disk.string()));
-  }
+  for (const auto& [disk, reach] : marked) store::require_in_record(disk, reach, parts.eras, info.vehicle);
 
   // The disks may have been copied while the last part still ran. But before 0.5.0 a power loss of the host
   // could cost a run's own disks their last accepts.

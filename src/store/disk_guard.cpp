@@ -15,7 +15,9 @@ bool DiskGuard::admits(NodeId computer) const {
   if (is_marked(disk, lineage_)) return true;
   try {
     if (kinship_of(disk, lineage_) != Kinship::unmarked) {
-      require_kin(disk, lineage_);
+      const bool is_own = require_kin(disk, lineage_).kinship == Kinship::own;
+      if (is_own && record_ && lineage_of(disk).size() < lineage_.size())
+        require_in_record(disk, reach_of(disk), record_->eras, record_->vehicle);
     } else if (!contains(unmarkable_, computer)) {
       require_own(disk);
     }

@@ -4,13 +4,20 @@
 #include <filesystem>
 
 #include "record/run.hpp"
+#include "store/unmarked_disk.hpp"
 
 namespace kestrel::store {
 
 class DiskGuard {
  public:
-  DiskGuard(std::filesystem::path folder, record::Lineage lineage)
-      : folder_(std::move(folder)), lineage_(std::move(lineage)) {}
+  // What the bus knows of the run so far. A launcher that was started by hand has none.
+  struct Record {
+    const KnownEras& eras;
+    const vehicle::Vehicle& vehicle;
+  };
+
+  DiskGuard(std::filesystem::path folder, record::Lineage lineage, std::optional<Record> record = {})
+      : folder_(std::move(folder)), lineage_(std::move(lineage)), record_(record) {}
 
   // Marks the disk. False, with the reason on standard error, if it is not of this log.
   [[nodiscard]] bool admits(NodeId computer) const;
@@ -23,6 +30,7 @@ class DiskGuard {
 
   std::filesystem::path folder_;
   record::Lineage lineage_;
+  std::optional<Record> record_;
   NodeSet unmarkable_ = 0;  // vouched for, and full or failing
 };
 

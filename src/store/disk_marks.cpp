@@ -9,7 +9,6 @@
 #include "disk/disk_log.hpp"
 #include "disk/label.hpp"
 #include "record/reader.hpp"
-#include "store/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 #include "verify/disk_log.hpp"
@@ -284,6 +283,16 @@ Kin require_kin(const fs::path& disk, const record::Lineage& lineage) {
   return {kinship, highest_on(disk)};
 }
 
+void require_in_record(const fs::path& disk, const Reach& reach, const KnownEras& eras,
+                       const vehicle::Vehicle& vehicle) {
+  if (!eras.rules_out(lineage_of(disk).size(), reach, vehicle)) return;
+  throw vehicle::InputError(
+      fmt::format("the record is older than some entries on {}; if a backup was unpacked over this folder, "
+                  "unpack it into "
+                  "an empty one, and if that disk is of the run which was backed up, move it away",
+                  disk.string()));
+}
+
 std::vector<fs::path> disks_in(const fs::path& run) {
   std::error_code missing;
   std::vector<fs::path> disks(fs::directory_iterator(disk::disk_folder(run, 0).parent_path(), missing), {});
@@ -310,10 +319,13 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
   for (const fs::path& disk : disks_in_use(run)) {
     const Kinship kinship = kinship_of(disk, longest);
     if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
-    if (kinship == Kinship::unmarked && by_record && !eras) eras = eras_in_record(run);
+    const std::size_t parts = kinship == Kinship::own ? lineage_of(disk).size() : longest.size();
+    const bool is_older = parts < longest.size();
+    if ((kinship == Kinship::unmarked || is_older) && by_record && !eras) eras = eras_in_record(run);
     if (kinship == Kinship::foreign && lineage_of(disk) == kMixed) {
       fmt::print(stderr, "kestrel: this disk counts as blank: {}\n", why_mixed(disk));
     } else if (kinship == Kinship::foreign ||
+               (is_older && eras && eras->is_of_an_original(parts, reach_of(disk))) ||
                (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
     } else {

@@ -5,6 +5,7 @@
 
 #include "disk/medium.hpp"
 #include "record/run.hpp"
+#include "store/unmarked_disk.hpp"
 #include "verify/disk_log.hpp"
 
 namespace kestrel::store {
@@ -45,6 +46,10 @@ struct Kin {
 };
 // Throws vehicle::InputError if it is later or foreign, and disk::VersionError.
 Kin require_kin(const std::filesystem::path& disk, const record::Lineage& lineage);
+
+// Of a disk that is the run's own by its marks. Throws vehicle::InputError if the record rules it out.
+void require_in_record(const std::filesystem::path& disk, const Reach& reach, const KnownEras& eras,
+                       const vehicle::Vehicle& vehicle);
 
 // Those in a run's folder, rising.
 std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);

@@ -171,7 +171,7 @@ std::optional<record::Position> StockedDisk::highest() const {
 bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras,
                         const vehicle::Vehicle& earlier) const {
   if (parts > lineage.size() || (parts > 0 && lineage[parts - 1] != last_part)) return false;
-  if (parts > 0) return parts == lineage.size() || !eras.rules_out(reach, earlier);
+  if (parts > 0) return parts == lineage.size() || !eras.rules_out(parts, reach, earlier);
   const auto fits = [&](const Stretch& one) { return eras.may_have(one) && eras.shares_sample(one); };
   if (eras.is_all_dropped(reach.retained_from, earlier) || !std::ranges::all_of(ends, fits)) return false;
   for (const Stretch& stretch : ends) eras.learn(stretch);

@@ -105,7 +105,9 @@ void KnownEras::on_fault(const record::Fault& fault) {
   new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
   if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt)
     safe_accept_.reset();
-  if (fault.kind == record::FaultKind::power_cycle && open_ends_.contains(fault.at)) cut_in_.insert(latest_);
+  if (fault.kind != record::FaultKind::power_cycle || !open_ends_.contains(fault.at)) return;
+  cut_in_.insert(latest_);
+  sequels_[fault.at] = {fault.until, end()};
 }
 
 bool KnownEras::lost_tail_after(std::uint32_t era) const {
@@ -114,6 +116,8 @@ bool KnownEras::lost_tail_after(std::uint32_t era) const {
 
 void KnownEras::on_delivery(const record::Delivery& delivery) {
   const std::uint32_t era = era_at(delivery.first);
+  for (auto one = sequels_.rbegin(); era > latest_ && one != sequels_.rend() && one->second.era == 0; ++one)
+    one->second.era = era;
   latest_ = std::max(latest_, era);
   last_delivery_ = delivery.at;
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
@@ -163,8 +167,21 @@ bool KnownEras::is_beyond(const Stretch& stretch) const {
   return era > latest_ || (era == latest_ && lost_tail_after(era) && stretch.first > delivered_.at(era).last);
 }
 
-bool KnownEras::rules_out(const Reach& reach, const vehicle::Vehicle& vehicle) const {
-  if (is_all_dropped(reach.retained_from, vehicle) || reach.streams > vehicle.streams.size()) return true;
+// The first era of a sequel is above all that its own log had used. The others would take such a limit over.
+bool KnownEras::is_of_an_original(std::size_t parts, const Reach& reach) const {
+  const auto found = sequels_.find(killed_at(parts));
+  if (found == sequels_.end()) return false;
+  const Sequel& sequel = found->second;
+  return (sequel.era != 0 && era_at(std::max(reach.last, reach.retained_from)) >= sequel.era) ||
+         (std::chrono::seconds(reach.date_s) > sequel.began && reach.retained_from > sequel.end);
+}
+
+bool KnownEras::rules_out(std::size_t parts, const Reach& reach, const vehicle::Vehicle& vehicle) const {
+  if (reach.streams > vehicle.streams.size() || is_of_an_original(parts, reach)) return true;
+  // It may have been copied any time after the record.
+  if (const Nanos at = killed_at(parts); at != kLongAgo && (at >= last_delivery_ || sequels_.contains(at)))
+    return false;
+  if (is_all_dropped(reach.retained_from, vehicle)) return true;
   return reach.streams > 0 && era_at(reach.last) > latest_ && !lost_tail_after(latest_);
 }
 
@@ -172,8 +189,7 @@ bool KnownEras::is_all_dropped(record::Position retained_from, const vehicle::Ve
   const auto tails = std::ranges::count_if(killed_at_, [this](const auto& part) {
     return part.second != kLongAgo && part.second >= last_delivery_;
   });
-  const record::Position end = delivered_.empty() ? 0 : delivered_.at(latest_).last + 1;
-  return retained_from > end && vehicle.hardware.disk_retention.value_or(kNever) > tails * kLongestLostTail;
+  return retained_from > end() && vehicle.hardware.disk_retention.value_or(kNever) > tails * kLongestLostTail;
 }
 
 UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)

@@ -76,18 +76,35 @@ class KnownEras final : public record::Observer {
   void learn(const Stretch& stretch);
   // It may have come after the record was copied.
   [[nodiscard]] bool is_beyond(const Stretch& stretch) const;
-  // Whether a disk with a mark of this run holds what the record rules out. A backup that is unpacked over a
-  // disk brings its mark back, and leaves the newer segments.
-  [[nodiscard]] bool rules_out(const Reach& reach, const vehicle::Vehicle& vehicle) const;
+  // Whether a disk that has served so many of this run's `parts` holds what the record rules out. A backup
+  // that is unpacked over a disk brings its mark back, and leaves the newer segments.
+  [[nodiscard]] bool rules_out(std::size_t parts, const Reach& reach, const vehicle::Vehicle& vehicle) const;
+  // A record that breaks off may be a copy, whose original has flown on with the same marks.
+  [[nodiscard]] bool is_of_an_original(std::size_t parts, const Reach& reach) const;
   // Whether a disk has dropped all that the record has, which no lost tail explains. The other computers
   // would take its limit over, and drop the whole log.
   [[nodiscard]] bool is_all_dropped(record::Position retained_from, const vehicle::Vehicle& vehicle) const;
 
   // A reader tells of all the parts, wherever it begins.
   KESTREL_SAVED_EXCEPT((learnt_, open_ends_, killed_at_, unfinished_), delivered_, samples_, latest_,
-                       forgotten_, cut_in_, last_delivery_, part_accept_, safe_accept_, new_part_);
+                       forgotten_, cut_in_, sequels_, last_delivery_, part_accept_, safe_accept_, new_part_);
 
  private:
+  // How the run went on after its record had broken off.
+  struct Sequel {
+    Nanos began{};             // after the last write to any disk that it had
+    record::Position end = 0;  // of what the record had until then
+    std::uint32_t era = 0;     // its first, once it has one
+
+    KESTREL_SAVED(began, end, era);
+  };
+
+  [[nodiscard]] record::Position end() const {
+    return delivered_.empty() ? 0 : delivered_.at(latest_).last + 1;
+  }
+  [[nodiscard]] Nanos killed_at(std::size_t parts) const {
+    return killed_at_.contains(parts) ? killed_at_.at(parts) : kLongAgo;
+  }
   [[nodiscard]] bool lost_tail_after(std::uint32_t era) const;
 
   std::map<std::uint32_t, Stretch> delivered_;  // by era
@@ -98,6 +115,7 @@ class KnownEras final : public record::Observer {
   std::set<Nanos> open_ends_;               // of parts that were killed, and where a part's info was amended
   std::set<std::uint32_t> cut_in_;          // the latest era wherever a resume followed a kill
   std::map<std::size_t, Nanos> killed_at_;  // by the length of the part's lineage
+  std::map<Nanos, Sequel> sequels_;         // by those times
   Nanos last_delivery_ = kLongAgo;
   bool unfinished_ = false;  // the last part
   std::optional<record::Position> part_accept_;

@@ -46,7 +46,7 @@ bool CheckContext::was_protected(StreamId stream, Nanos at) const {
 
 bool CheckContext::breaks_off_at(Nanos at) const {
   const auto part = parts.find(floor<std::chrono::microseconds>(at));
-  return part != parts.end() && !part->second.finished;
+  return part != parts.end() && (!part->second.finished || empty_parts.contains(part->first));
 }
 
 bool CheckContext::lacks_lines_for(NodeSet nodes, std::string_view check, Nanos at) const {

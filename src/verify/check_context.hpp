@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "record/json_lines.hpp"
 #include "verify/load_meter.hpp"
 #include "verify/rates.hpp"
@@ -92,11 +94,12 @@ struct CheckContext {
   // correct.
   Nanos two_channels_until = kLongAgo;
   std::map<std::chrono::microseconds, record::Part> parts;  // by their ends, as a history has those
-  std::map<NodeId, Nanos> switched_off_at;                  // last, on a flatsat
-  Nanos ran_until = kLongAgo;  // at the latest, in a part whose record is cut short
+  std::set<std::chrono::microseconds> empty_parts;  // those ends, if the next part left nothing in the record
+  std::map<NodeId, Nanos> switched_off_at;          // last, on a flatsat
+  Nanos ran_until = kLongAgo;                       // at the latest, in a part whose record is cut short
 
   KESTREL_SAVED_EXCEPT((vehicle, watched, format_), situation, rates, scarcity, load, lives, verdict,
-                       log_from, two_channels_until, parts, switched_off_at, ran_until);
+                       log_from, two_channels_until, parts, empty_parts, switched_off_at, ran_until);
 
  private:
   static constexpr std::size_t kShown = 5;

@@ -113,7 +113,8 @@ void Reading::on_part(const record::Part& part) {
   const auto is_it = [&](std::string_view release) { return part.version.starts_with(release); };
   if (part.version.empty() || std::ranges::any_of(kTwoChannelReleases, is_it))
     context_.two_channels_until = part.to;
-  context_.parts.emplace(floor<std::chrono::microseconds>(part.to), part);
+  const auto [same_end, is_first] = context_.parts.emplace(floor<std::chrono::microseconds>(part.to), part);
+  if (!is_first && !part.finished) context_.empty_parts.insert(same_end->first);
   context_.situation.on_part(part);
   if (!part.finished) context_.ran_until = part.to + kMostLostOfARecord;
   std::ranges::copy(part.program_failures, std::back_inserter(context_.verdict.program_failures));

@@ -63,6 +63,8 @@ def test_what_newer_disks_have_dropped_is_not_called_lost(kestrel, six, held, tm
     backup = copy(56, "disks")
     assert not (backup / "disks/node-00/00000000.klog").exists()
     kestrel("check", backup)
+    kestrel("run", vehicle, "--duration", 0.5, "--in-process", "--resume", "--out", backup)
+    kestrel("run", vehicle, "--duration", 0.5, "--in-process", "--resume", "--out", backup)
 
 
 @pytest.mark.parametrize("takes_s", [0.02, 0.05, 0.1, 0.3, 2])
