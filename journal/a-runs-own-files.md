@@ -48,3 +48,40 @@ which covers a file that is changed and changed back. If the hash differs, the c
 An argument can name a file that the program writes. One that is written during the first start is taken for that, and is not watched.
 
 `run` and `fleet` do not stop, since a restart with a mended script is useful. Each vehicle hashes its programs as it starts, and a restart adds any that have changed to `inputs`.
+
+## Copy or refuse
+
+The links and the relay above are gone. Model testers found thirteen bugs in them: runs wrote to the user's files, resumes lost work, and failing programs passed.
+Each came from a link that stood in for a copy, or from a guess by a file's time, size or mode.
+
+**The invariant: no relative path leads from a run's directory to a file of the user's.** Each name is a real copy, or a stand-in whose use is refused.
+
+| option | verdict |
+| --- | --- |
+| Copy the whole directory, or refuse to start | Not built. The manual's own commands run in a checkout, which has over 5,000 entries and its build. It also says nothing about `..`. |
+| An overlay in a user namespace | Not built. Containers forbid it, it breaks `sudo`, and it cannot rename a folder. |
+| Forbid writes with Landlock | Not built. It cannot tell a relative path from an absolute one, which programs may write. |
+| Fill a file when it is opened, under a lease | Not built. No lease holds up a lookup in a folder. |
+| Copy what a run was found to lack, and fly it again | Not built. A fleet's vehicle cannot be flown again, so there would be two rules. |
+| **Copy what is near and what is named, and refuse a run that touches anything else** | Taken. `--send`, which a pool already needed, names the rest. |
+
+A stand-in is a link to a link that leads to itself. So every use fails, and the kernel stamps that one link's time of access: one `lstat` shows whether any program tried, even with `os.path.exists`.
+An empty folder under inotify would not do, since a lookup that fails raises no event. On a volume with `noatime` the circle is kept in `/dev/shm`.
+An editor or a backup follows links too, and would get a sound fleet refused. So a bait lies where no program comes, and once that is followed the stamp proves nothing. The program then still gets only an error.
+
+At first nothing under `..` was copied. That refused many of the suite's own programs, which read `../far/gains.ini`. To copy outwards until the allowance is used would make every run under `/tmp` or a home pay for strangers' files, so the folder above is copied only if it is small.
+
+A script in the working directory now runs from the copy, since `Path(__file__).parent` is the usual place for a program's state. A compiled program stays where its libraries are, and so does a script elsewhere: their folders are absolute paths, which all runs share.
+
+### What it costs
+
+`examples/python` on three cores of a very busy machine, in seconds of processor time. The checkout had 5,200 entries.
+
+| | in its own folder, before | after | in the checkout, before | after |
+| --- | --- | --- | --- | --- |
+| A campaign of 20 runs of 0.1 s | 1.8 | 1.8 | 10.5 | 11.2 |
+| 32 aimed runs | 0.7 | 0.7 | 2.3 | 2.9 |
+| A fleet of three | 0.24 | 0.24 | 2.3 | 1.7 |
+
+At first a fleet synced its whole copy. In the checkout that took 12.6 s of wall time against 1.5 s, since it waited for all that others had written to the volume.
+Now it syncs what it has restored, and the mere copies only if they are few. The stamp leaves out the size, so that a copy which a power loss empties is still known for a copy.

@@ -1,6 +1,10 @@
 #include "branch/mirror.hpp"
 
-#include <map>
+#include <fcntl.h>
+
+#include <set>
+
+#include "os/file_copy.hpp"
 
 namespace kestrel::branch {
 namespace {
@@ -18,9 +22,9 @@ Mirror::Mirror(fs::path usual)
 }
 
 void Mirror::put_up() {
-  const fs::file_time_type began = fs::file_time_type::clock::now();
+  settled_ns_ =
+      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch() - kLongestTick).count();
   bring_up_to_date(usual_, spare_);
-  settled_ = began - kLongestTick;
   rename(usual_, moved_);
   rename(spare_, usual_);
 }
@@ -30,38 +34,47 @@ void Mirror::take_down() {
   rename(moved_, usual_);
 }
 
-void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) const {
-  const auto is_unchanged = [this](const fs::path& one, const fs::path& copy) {
-    const fs::file_time_type time = last_write_time(one);
-    return time < settled_ && time == last_write_time(copy);
-  };
-  const bool has_same_names = is_unchanged(from, to);
-  std::map<fs::path, fs::directory_entry> copies;
-  for (const fs::directory_entry& copy : fs::directory_iterator(to)) copies[copy.path().filename()] = copy;
-  for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-    const auto copy = copies.extract(entry.path().filename());
-    if (entry.is_symlink() && copy && has_same_names) continue;
-    const fs::path place = to / entry.path().filename();
-    const bool is_real = copy && !copy.mapped().is_symlink();
-    if (entry.is_symlink()) {
-      if (copy && !is_real && read_symlink(entry) == read_symlink(place)) continue;
-      remove_all(place);
-      copy_symlink(entry, place);
-    } else if (entry.is_directory()) {
-      if (!is_real || !copy.mapped().is_directory()) remove(place);
-      create_directory(place, entry);
+os::FileStamp Mirror::original_of(const os::FileStamp& stamp) const {
+  const auto found = originals_.find(stamp);
+  return found == originals_.end() ? stamp : found->second.stamp;
+}
+
+bool Mirror::is_copy_of(const fs::path& copy, const struct stat& original) const {
+  const auto found = originals_.find(os::stamp_of(os::status_of(copy)));
+  return found != originals_.end() && found->second.had_settled &&
+         found->second.stamp == os::stamp_of(original);
+}
+
+void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) {
+  std::set<std::string> copies;
+  for (const fs::path& copy : fs::directory_iterator(to)) copies.insert(copy.filename());
+  for (const fs::path& entry : fs::directory_iterator(from)) {
+    const bool has_copy = copies.erase(entry.filename()) != 0;
+    const fs::path place = to / entry.filename();
+    const struct stat status = os::status_of(entry);
+    if (S_ISDIR(status.st_mode)) {
+      if (has_copy && !is_directory(symlink_status(place))) remove(place);
+      ::mkdir(place.c_str(), S_IRWXU);
+      ::chmod(place.c_str(), S_IRWXU);
       bring_up_to_date(entry, place);
-    } else if (!entry.is_regular_file() || entry.hard_link_count() > 1) {
-      throw Uncopyable("a program has made a hard link, a socket or a pipe among its files");
-    } else if (!is_real || !copy.mapped().is_regular_file() || !is_unchanged(entry, place) ||
-               entry.status().permissions() != status(place).permissions()) {
-      remove_all(place);
-      copy_file(entry, place);
-      last_write_time(place, entry.last_write_time());
+      ::chmod(place.c_str(), status.st_mode);
+      continue;
     }
+    if (!(S_ISREG(status.st_mode) || S_ISLNK(status.st_mode)) || status.st_nlink > 1)
+      throw Uncopyable("a program has made a hard link, a socket or a pipe among its files");
+    if (has_copy && is_copy_of(place, status)) continue;
+    remove_all(place);
+    if (S_ISLNK(status.st_mode)) {
+      copy_symlink(entry, place);
+    } else {
+      os::copy_file(os::Fd(os::checked(::open(entry.c_str(), O_RDONLY | O_CLOEXEC), entry.c_str())), status,
+                    place);
+    }
+    originals_[os::stamp_of(os::status_of(place))] = {os::stamp_of(status),
+                                                      os::nanoseconds_in(status.st_ctim) < settled_ns_};
   }
-  for (const auto& [name, copy] : copies) remove_all(copy);
-  if (!has_same_names) last_write_time(to, last_write_time(from));
+  for (const std::string& name : copies) remove_all(to / name);
+  last_write_time(to, last_write_time(from));
 }
 
 }  // namespace kestrel::branch

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <stdexcept>
+
+#include "os/file_stamp.hpp"
 
 namespace kestrel::branch {
 
@@ -23,15 +26,23 @@ class Mirror {
   void take_down();
   [[nodiscard]] const std::filesystem::path& usual() const { return usual_; }
   [[nodiscard]] const std::filesystem::path& moved() const { return moved_; }
+  // The stamp that a file had when the one with this stamp was copied from it; if none was, this one.
+  [[nodiscard]] os::FileStamp original_of(const os::FileStamp& stamp) const;
 
  private:
-  void bring_up_to_date(const std::filesystem::path& from, const std::filesystem::path& to) const;
+  struct Original {
+    os::FileStamp stamp;
+    bool had_settled;  // so any later change would alter that
+  };
+
+  void bring_up_to_date(const std::filesystem::path& from, const std::filesystem::path& to);
+  [[nodiscard]] bool is_copy_of(const std::filesystem::path& copy, const struct stat& original) const;
 
   std::filesystem::path usual_;
   std::filesystem::path moved_;
   std::filesystem::path spare_;
-  // A file with an earlier time had stopped changing when it was last copied.
-  std::filesystem::file_time_type settled_ = std::filesystem::file_time_type::min();
+  std::int64_t settled_ns_ = 0;  // a file that changed before this time cannot change again within that tick
+  std::map<os::FileStamp, Original> originals_;  // by the stamps of their copies
 };
 
 }  // namespace kestrel::branch

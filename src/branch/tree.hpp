@@ -37,6 +37,10 @@ class Tree {
   // Flies to the end, in a branch or in the trunk itself. The scenario must be the job's but for further
   // faults and its duration, none of which may come before the parting.
   verify::Verdict finish(const vehicle::Scenario& scenario);
+  // Of the file that a branch's is an unchanged copy of. Any other stamp comes back as it is.
+  [[nodiscard]] os::FileStamp trunks_stamp(const os::FileStamp& stamp) const {
+    return mirror_ ? mirror_->original_of(stamp) : stamp;
+  }
 
  private:
   // By their names.

@@ -13,6 +13,7 @@
 
 #include "os/child.hpp"
 #include "os/event_loop.hpp"
+#include "shard/copy_plan.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -44,17 +45,25 @@ class Worker {
 
   [[nodiscard]] Isolated outcome(int status) const {
     if (status == 0) return {Json::parse(result_.text()), {}, {}};
+    if (WIFEXITED(status) && WEXITSTATUS(status) == kLacksFiles) throw shard::CopyError(result_.text());
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     const std::string cause = signal == 0 ? "exception" : signal == SIGXCPU ? "hang" : strsignal(signal);
     return {std::nullopt, cause, errors_.text().substr(0, 500)};
   }
 
  private:
+  static constexpr int kLacksFiles = 74;
+
+  [[nodiscard]] bool give(std::string_view text) const {
+    return write(result_.descriptor, text.data(), text.size()) == std::ssize(text);
+  }
+
   [[nodiscard]] int run(const std::function<Json()>& work) const {
     dup2(errors_.descriptor, STDERR_FILENO);
     try {
-      const std::string text = work().dump(-1, ' ', false, Json::error_handler_t::replace);
-      return write(result_.descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1;
+      return give(work().dump(-1, ' ', false, Json::error_handler_t::replace)) ? 0 : 1;
+    } catch (const shard::CopyError& error) {
+      return give(error.what()) ? kLacksFiles : 1;
     } catch (const std::exception& error) {
       std::fputs(error.what(), stderr);
       return 1;

@@ -1,4 +1,5 @@
 // Runs work in forked children, so that a crash or a hang costs one result and nothing else.
+// Only a shard::CopyError is thrown again in the parent, since it is no result of the work.
 #pragma once
 
 #include <chrono>

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "campaign/relay.hpp"
 #include "shard/working_copy.hpp"
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
@@ -40,6 +39,11 @@ fs::path make_run_folder(const fs::path& scratch) {
   return folder;
 }
 
+void remove_run_folder(const fs::path& folder) {
+  std::error_code left;  // for the next campaign to remove
+  remove_all(folder, left);
+}
+
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const Scratch& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
                    std::span<record::Observer* const> observers, const sim::OnMark& on_mark) {
@@ -47,18 +51,15 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   os::checked(::dup2(os::Fd(::open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDOUT_FILENO), "/dev/null");
   allow_programs_their_memory();
   const fs::path folder = make_run_folder(scratch.folder);
+  const std::shared_ptr<void> removed(nullptr, [&](void*) { remove_run_folder(folder); });
   const fs::path result = folder / "trial.json";
   sim::RunOptions options;
   options.folder = folder / "run";
   options.escort.on_mark = on_mark;
   std::optional<shard::WorkingCopy> copy;
-  std::optional<Relay> relay;
   const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
-  if (has_programs(job.vehicle)) {
-    copy.emplace(folder / kWorkingFolder);
-    if (scratch.relayed) relay.emplace(fs::current_path(), copy->path());
-    copy->enter();
-  }
+  if (has_programs(job.vehicle))
+    copy.emplace(folder / kWorkingFolder, programs_in(job.vehicle), shard::WorkingCopy::Options{});
   if (earlier) {
     options.nodes = sim::Nodes::in_process;
     sim::run(*earlier, options);  // the resumed run's verdict covers it
@@ -85,10 +86,9 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };
   const int status = sim::run(job, options);
-  relay.reset();
   const std::string text = fs::exists(result) ? vehicle::read_text(result) : "";
-  if (copy && !outputs.empty()) shard::WorkingCopy::keep_changes(folder / kWorkingFolder, outputs);
-  fs::remove_all(folder);
+  if (copy) copy->require_sufficient();
+  if (copy && !outputs.empty()) copy->keep_changes(outputs);
   if (text.empty())
     throw std::runtime_error(fmt::format("the run ended with status {}, and no verdict", status));
   return Json::parse(text);
@@ -96,7 +96,7 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
 
 void remove_abandoned_runs(const fs::path& scratch) {
   for (const fs::path& path : fs::directory_iterator(scratch)) {
-    if (std::error_code left; path.filename().string().starts_with(kRunPrefix)) remove_all(path, left);
+    if (path.filename().string().starts_with(kRunPrefix)) remove_run_folder(path);
   }
 }
 

@@ -21,6 +21,7 @@ inline constexpr const char* kDisturbed = "disturbed";
 
 // A new one, with an absolute path.
 std::filesystem::path make_run_folder(const std::filesystem::path& scratch);
+void remove_run_folder(const std::filesystem::path& folder);
 
 // For a child process: runs the job, after any earlier one, in a folder under `scratch`, which it then
 // removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observers

@@ -15,7 +15,6 @@ struct Scratch {
 
   std::filesystem::path folder;   // under which it gets its own
   std::filesystem::path outputs;  // if any: for what its programs write in their WorkingCopy
-  bool relayed = false;           // whether that has a Relay
 };
 
 // Where a campaign keeps what that run's programs have written.

@@ -87,7 +87,7 @@ class Suite {
   // See campaign::rehearsal_flight.
   [[nodiscard]] pool::Trace rehearsal_flight(const std::filesystem::path& scratch) const;
   // The campaign's own first start of them. An argument that changes meanwhile is taken for their output.
-  void start_programs_first(Scratch scratch);
+  void start_programs_first(const std::filesystem::path& scratch);
   // The first of their files that is no longer the one in the Spec. Empty if there is none.
   [[nodiscard]] std::string changed_program() const;
   // A job's vehicle, with its programs named as in the user's file.

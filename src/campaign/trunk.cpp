@@ -35,7 +35,8 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
   if (has_programs(base.vehicle)) {
     options.programs_root = folder / "programs";
     options.run_folder = options.programs_root / "run";
-    copy.emplace(options.programs_root / kWorkingFolder).enter();
+    copy.emplace(options.programs_root / kWorkingFolder, programs_in(base.vehicle),
+                 shard::WorkingCopy::Options{.outside_branches = folder});
     allow_programs_their_memory();
     core = sim::claim_core();
   }
@@ -48,8 +49,9 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
       const vehicle::Scenario scenario =
           parse_scenario(request.at("scenario").get<std::string>(), base.vehicle);
       const Tally tally = watch.tally(tree.finish(scenario));
+      if (copy) copy->require_sufficient();
       if (const std::string outputs = request.at("outputs"); copy && !outputs.empty())
-        shard::WorkingCopy::keep_changes(options.programs_root / kWorkingFolder, outputs);
+        copy->keep_changes(outputs, std::bind_front(&branch::Tree::trunks_stamp, &tree));
       return Json(tally);
     };
     tree.grow_until(Nanos{request.at("parting").get<std::int64_t>()});
@@ -64,12 +66,12 @@ void serve_branches(link::Channel& channel, const sim::Job& base, const deploy::
     }
     const auto fly_branch = [&] {
       tree.enter_branch();
-      if (copy) copy->enter();
       if (copy) allow_programs_their_memory();
       return finish();
     };
     const Isolated outcome = isolate(fly_branch, patience(base), 1);
     tree.prune();
+    if (copy) copy->require_sufficient();  // or no later branch could tell
     send_json(channel, {{"tally", outcome.result.value_or(nullptr)}});
   }
 }
@@ -93,7 +95,7 @@ Trunk::~Trunk() {
   channel_.reset();
   siginfo_t ended{};
   TEMP_FAILURE_RETRY(::waitid(P_PID, process_.pid(), &ended, WEXITED | WNOWAIT));
-  if (std::error_code left; !folder_.empty()) remove_all(folder_, left);
+  if (!folder_.empty()) remove_run_folder(folder_);
 }
 
 Trunk::Result Trunk::fly(const vehicle::Scenario& scenario, Nanos parting, const fs::path& outputs) try {

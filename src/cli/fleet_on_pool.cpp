@@ -7,7 +7,6 @@
 #include "pool/files.hpp"
 #include "provenance/provenance.hpp"
 #include "record/run_json.hpp"
-#include "shard/working_copy.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -105,7 +104,6 @@ fleet::pooled::Desk desk_with(const std::filesystem::path& scratch) {
 }
 
 pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) {
-  shard::WorkingCopy::share_blank_files();
   const FleetKinds kinds = kinds_in(job, std::bind_front(pool::programs_at, place, job));
   std::map<int, std::function<void()>> starts;
   for (const pool::Json& plan : job.plan.at("kinds")) {

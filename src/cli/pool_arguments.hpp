@@ -3,6 +3,7 @@
 
 #include "cli/command.hpp"
 #include "pool/client.hpp"
+#include "shard/working_copy.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -14,17 +15,21 @@ struct PoolArguments {
 
   Argument flag() { return {"--pool", &wanted, "Run on the pool of machines that KESTREL_POOL names"}; }
   Argument send_argument() {
-    return {"--send", &send,
-            "With --pool: a file or folder that your programs need, besides those that the vehicle names"};
+    return {"--send", &send, "A file or folder that your programs need: each run gets a copy, on a pool too"};
   }
   Argument wait_argument() {
     return {"--pool-wait", &wait_s,
             "With --pool: seconds to wait while it has no quorum or no machine (default 600)"};
   }
 
-  // Empty without --pool. Throws InputError.
+  // Empty without --pool. Either way, working copies get what is sent. Throws InputError.
   [[nodiscard]] std::shared_ptr<pool::Client> connect(shard::Shard shard) const {
-    if (!wanted && (!send.empty() || wait_s)) throw vehicle::InputError("--send and --pool-wait need --pool");
+    if (!wanted && wait_s) throw vehicle::InputError("--pool-wait needs --pool");
+    shard::copy_settings().sent = send;
+    for (const std::string& path : send) {
+      if (std::error_code unreadable; !wanted && !std::filesystem::exists(path, unreadable))
+        throw vehicle::InputError("--send " + path + ": no such file or folder");
+    }
     if (!wanted) return nullptr;
     if (shard.count > 1) throw vehicle::InputError("--pool shares the work out itself, and takes no --shard");
     if (wait_s && (*wait_s < 0 || *wait_s > 1e9))

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "fleet/own_directory.hpp"
 #include "fleet/pooled/resume.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
@@ -42,6 +43,7 @@ void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path
         (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
       continue;
     const os::FileLock lock = store::lock_folder(folder, "run");
+    close_own_directory(folder);
     if (spec.resume && store::holds_run(folder)) {
       fs::remove(folder / "summary.json");
     } else if (store::worth_keeping(folder)) {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstring>
 #include "os/child.hpp"
+#include "record/copied_paths.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -106,8 +107,8 @@ void ExitClassifier::judge(const Notice& notice, Process& process, State state) 
 
 void ExitClassifier::blame(NodeId node, Process& process, std::string_view cause, std::string error) {
   process.state = State::closed;
-  failures_.push_back(
-      {process.at, vehicle_.nodes[node].name, process.life, std::string(cause), std::move(error)});
+  failures_.push_back({process.at, vehicle_.nodes[node].name, process.life, std::string(cause),
+                       record::with_users_paths(std::move(error))});
 }
 
 NodeSet ExitClassifier::unexplained() const {

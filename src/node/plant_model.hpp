@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/plant.hpp"
+#include "record/copied_paths.hpp"
 #include "record/run.hpp"
 
 namespace kestrel::node {
@@ -34,7 +35,8 @@ class PlantModel {
 
  protected:
   void fail(Nanos at, std::string cause, std::string error) {
-    failures_.push_back({at, std::string(vehicle::kPlantName), 1, std::move(cause), std::move(error)});
+    failures_.push_back({at, std::string(vehicle::kPlantName), 1, std::move(cause),
+                         record::with_users_paths(std::move(error))});
   }
 
   std::vector<double> resting_;

@@ -7,7 +7,9 @@
 #include <deque>
 #include <fstream>
 #include <thread>
+
 #include "provenance/provenance.hpp"
+#include "shard/decoy_copies.hpp"
 
 namespace kestrel::pool {
 
@@ -18,8 +20,7 @@ namespace {
 // It lies outside the copy of the submitter's files. Whatever reads it, such as a backup, is no program of
 // the job.
 constexpr const char* kStrangersFile = "bait";
-// The kernel reports no read of an empty file. No program is likely to begin one with these.
-constexpr std::string_view kBlank = " \t \n";
+constexpr std::string_view kBlank = shard::kDecoyText;
 constexpr std::uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
 
 // Each worker has its own.

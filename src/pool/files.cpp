@@ -108,11 +108,14 @@ void note_written(Job& job, fs::file_time_type began, bool also_code) {
 }  // namespace
 
 void to_json(Json& json, const Surroundings& surroundings) {
-  json = {{"unsent", recoded(surroundings.unsent, kLatin1, "UTF-8")}, {"written", surroundings.written}};
+  json = {{"unsent", recoded(surroundings.unsent, kLatin1, "UTF-8")},
+          {"written", surroundings.written},
+          {"sent", surroundings.sent}};
 }
 
 void from_json(const Json& json, Surroundings& surroundings) {
-  surroundings = {recoded(json.at("unsent"), "UTF-8", kLatin1), json.at("written")};
+  surroundings = {recoded(json.at("unsent"), "UTF-8", kLatin1), json.at("written"),
+                  json.value("sent", Json::array())};
 }
 
 std::string sha256_of(std::string_view bytes) {
@@ -149,6 +152,7 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
     if (path.extension() == ".py") add_modules(paths, path);
   }
   for (const std::string& path : more) {
+    job.surroundings.sent.push_back(name_of(path));
     if (is_file(path)) {
       paths.insert(path);
     } else if (fs::is_directory(path)) {

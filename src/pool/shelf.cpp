@@ -9,6 +9,7 @@
 #include <deque>
 #include <fstream>
 
+#include "os/file_copy.hpp"
 #include "pool/files.hpp"
 #include "provenance/provenance.hpp"
 #include "store/moving.hpp"
@@ -93,17 +94,6 @@ std::string read_first_pieces(const fs::path& folder, const Json& files) {
   return cbor_of(pieces);
 }
 
-// To sync the whole volume waits for what others have written too, but a million syncs would take an hour.
-void sync_all(const fs::path& folder, const std::vector<fs::path>& contents) {
-  constexpr std::size_t kMostSyncs = 1000;
-  if (contents.size() <= kMostSyncs) {
-    std::ranges::for_each(contents, vehicle::sync_to_disk);
-  } else {
-    os::checked(::syncfs(os::Fd(::open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get()), folder.c_str());
-  }
-  vehicle::sync_to_disk(folder);
-}
-
 [[noreturn]] void throw_unwritten(const fs::path& copy) {
   throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
 }
@@ -140,7 +130,8 @@ Seal shelve(const fs::path& folder, const fs::path& place) {
   }
   const std::string text = cbor_of(manifest);
   vehicle::write_text(place / kManifestFile, text);
-  sync_all(place, contents);
+  contents.insert(contents.begin(), place);
+  os::sync_all(contents);
   for (const fs::path& above : {place.parent_path(), place.parent_path().parent_path()})
     vehicle::sync_to_disk(above);
   return {bytes, sha256_of(text)};
@@ -341,7 +332,8 @@ void fetch_files(Connection& connection, const RemoteFolder& from, const Listing
       if (first.size() == kPieceBytes) read_file(connection, from, file, kPieceBytes, write);
     }
   }
-  sync_all(to_folder, copies);
+  copies.insert(copies.begin(), to_folder);
+  os::sync_all(copies);
 }
 
 void require_size(Connection& connection, const RemoteFolder& folder, const Seal& seal) {

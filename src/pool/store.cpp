@@ -128,15 +128,26 @@ void Store::put_files(const std::string& job, std::span<const File> files,
   }
 }
 
-std::string Store::get_file(const std::string& job, const File& file,
-                            const std::function<void()>& meanwhile) {
+void Store::put_file(const std::string& job, const File& file, std::string_view bytes) {
+  for (std::size_t part = 0; const std::string& subject : parts_of(job, file))
+    engine_.put(subject, bytes.substr(part++ * kPartBytes, kPartBytes));
+}
+
+std::optional<std::string> Store::find_file(const std::string& job, const File& file,
+                                            const std::function<void()>& meanwhile) {
   std::string bytes;
   for (const std::string& part : parts_of(job, file)) {
     meanwhile();
     bytes += engine_.get(kKept, part).text;
   }
-  if (sha256_of(bytes) != file.sha256) throw Unavailable("the pool has lost a file of the job");
-  return bytes;
+  return sha256_of(bytes) == file.sha256 ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+std::string Store::get_file(const std::string& job, const File& file,
+                            const std::function<void()>& meanwhile) {
+  std::optional<std::string> bytes = find_file(job, file, meanwhile);
+  if (!bytes) throw Unavailable("the pool has lost a file of the job");
+  return std::move(*bytes);
 }
 
 void Store::undo_removal(const Posting& posting) {

@@ -1,203 +1,239 @@
 #include "shard/working_copy.hpp"
 
-#include <unistd.h>
+#include <fcntl.h>
+#include <fmt/format.h>
 
-#include <algorithm>
-#include <deque>
 #include <fstream>
-#include <vector>
 
-#include "provenance/provenance.hpp"
-#include "shard/ledger.hpp"
-#include "store/run_folder.hpp"
-#include "vehicle/text_file.hpp"
+#include "link/launcher.hpp"
+#include "os/file_copy.hpp"
+#include "record/copied_paths.hpp"
+#include "shard/copy_list.hpp"
+#include "store/moving.hpp"
 
 namespace kestrel::shard {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Each run pays for these. What does not fit is linked, and so can still be read.
-constexpr std::size_t kMostEntries = 2000;
-constexpr std::size_t kMostCopies = 256;
-constexpr std::uintmax_t kLargestCopy = 1 << 20;
-constexpr std::uintmax_t kMostCopiedBytes = 8 << 20;
-
-// In the root.
-constexpr const char* kTree = "kestrel-copy";
-constexpr const char* kList = "copies";  // it is there while the tree is whole
+// In the root, on their way to their folder.
 constexpr const char* kKept = "kept";
-constexpr const char* kParent = "parent";             // among the changes, for ".."
-constexpr const char* kDeleted = ".kestrel-deleted";  // likewise: names, each ended by a zero byte
 
-bool links_blank_files = false;
-
-std::int64_t written_at(const fs::path& file) { return last_write_time(file).time_since_epoch().count(); }
-
-// Sorted, so that every run is given the same copies. It stops once it has over `most`.
-std::vector<fs::directory_entry> entries_of(const fs::path& folder, std::size_t most = SIZE_MAX) {
-  std::vector<fs::directory_entry> entries;
-  std::error_code unreadable;
-  for (fs::directory_iterator next(folder, unreadable); next != end(next) && entries.size() <= most;
-       next.increment(unreadable))
-    entries.push_back(*next);
-  std::sort(entries.begin(), entries.end());
-  return entries;
+auto or_copy_error(const char* doing, const auto& step) try {
+  return step();
+} catch (const std::system_error& error) {
+  throw CopyError(fmt::format("cannot {}: {}", doing, error.what()));
 }
 
-bool may_be_written(const fs::path& path) { return ::access(path.c_str(), R_OK | W_OK) == 0; }
-
-bool may_hold_state(const fs::path& folder) {
-  const std::string name = folder.filename();
-  return name != ".git" && name != "__pycache__" && !name.ends_with(WorkingCopy::kSuffix) &&
-         may_be_written(folder) && !is_claimed(folder) && !exists(store::mark_of(folder, "run")) &&
-         !exists(store::mark_of(folder, "fleet"));
+std::string words_for_stand_in(const std::string& name) {
+  return fmt::format(
+      "a program uses {}, which is not in its copy of the working directory, since it is too large or too "
+      "far "
+      "away; give it to --send",
+      name);
 }
 
-void gather_changes(const fs::path& root, const Json& list) {
-  const fs::path top = root / list.at("top").get<std::string>();
-  const Json& copies = list.at("copies");
-  std::string deleted;
-  for (const std::string name : list.at("names"))
-    deleted += exists(symlink_status(top / name)) ? "" : name + '\0';
-  // A call that was killed has moved files away since it wrote that.
-  if (!exists(root / kKept) && !deleted.empty()) {
-    create_directories(root / kKept);
-    vehicle::write_text(root / kKept / kDeleted, deleted);
+bool is_script(const fs::path& program) {
+  std::string start(2, '\0');
+  std::ifstream(program).read(start.data(), std::ssize(start));
+  return program.extension() == ".py" || start == "#!";
+}
+
+// Those in the working directory, each with its canonical path. They run as copies, since a script may well
+// write beside itself. A compiled program stays with its libraries.
+std::map<std::string, fs::path> own_scripts(const vehicle::Programs& programs) {
+  std::map<std::string, fs::path> scripts;
+  for (const std::vector<std::string>& words : programs) {
+    std::error_code missing;
+    const fs::path file = words[0];
+    if (!file.is_absolute() || !is_regular_file(file, missing) || scripts.contains(file)) continue;
+    const fs::path real = canonical(file.parent_path()) / file.filename();
+    if (lies_in(real, fs::current_path()) && !copy_settings().decoys.contains(real) && is_script(real))
+      scripts[file] = real;
   }
-  std::vector<fs::path> written;
-  for (const fs::directory_entry& entry :
-       fs::recursive_directory_iterator(root / kTree, fs::directory_options::skip_permission_denied)) {
-    if (entry.is_symlink() || !entry.is_regular_file()) continue;
-    const auto copy = copies.find(entry.path().lexically_relative(top).string());
-    if (copy == copies.end() || *copy != written_at(entry)) written.push_back(entry);
+  return scripts;
+}
+
+Wishes wishes_of(const vehicle::Programs& programs, const std::map<std::string, fs::path>& scripts) {
+  Wishes wishes{{copy_settings().sent.begin(), copy_settings().sent.end()}, {fs::current_path()}};
+  const auto add_file = [&](const fs::path& file) {
+    wishes.whole.push_back(file);
+    if (file.extension() == ".py" || file.is_absolute()) wishes.near.push_back(canonical(file).parent_path());
+  };
+  for (const auto& [written, script] : scripts) add_file(script);
+  for (const std::vector<std::string>& words : programs) {
+    for (const fs::path word : std::span(words).subspan(1)) {
+      std::error_code missing;
+      if (word.is_relative() && is_regular_file(word, missing)) add_file(word);
+      if (word.is_relative() && is_directory(word, missing)) wishes.near.push_back(word);
+    }
   }
-  for (const fs::path& file : written) {
-    fs::path place = root / kKept;
-    for (const fs::path& step : file.lexically_relative(top)) place /= step == ".." ? kParent : step;
-    if (place.parent_path().filename() == "__pycache__") continue;
-    create_directories(place.parent_path());
-    rename(file, place);
-  }
+  return wishes;
+}
+
+void replace_folder(const fs::path& folder, const fs::path& kept) {
+  fs::remove_all(folder);
+  if (!exists(kept)) return;
+  create_directories(folder.parent_path());
+  std::error_code elsewhere;  // on another volume
+  rename(kept, folder, elsewhere);
+  if (elsewhere) store::copy_whole(kept, folder);
+}
+
+// Until the list has gone, the copy has all the changes, and from then on `kKept` has.
+void commit(const fs::path& root, Gathered gathered, const fs::path& folder) {
+  gathered.made.insert(gathered.made.begin(), root);
+  os::sync_all(gathered.made);
+  fs::remove_all(folder);
+  os::sync_all({folder.parent_path()});
+  remove_copy_list(root);
+  replace_folder(folder, root / kKept);
+  os::sync_all({folder.parent_path()});
+  // In one step, since half of a folder that has been copied must not replace the whole.
+  if (exists(root / kKept)) rename(root / kKept, root / "spent");
+  os::sync_all({root});
 }
 
 }  // namespace
 
-WorkingCopy::WorkingCopy(fs::path root, const fs::path& earlier)
-    : root_(std::move(root)), path_(copy_of(fs::current_path())) {
-  create_directories(path_);
-  copy_contents(fs::current_path());
-  link_surroundings(fs::current_path());
-  if (is_directory(earlier)) restore_changes(earlier);
-  // As CBOR, since a file's name need not be UTF-8.
-  std::ofstream list(root_ / kList);
-  Json::to_cbor({{"top", path_.lexically_relative(root_).string()}, {"copies", copies_}, {"names", names_}},
-                list);
-  if (!list.flush()) throw std::system_error(errno, std::generic_category(), root_);
+CopySettings& copy_settings() {
+  static CopySettings settings;
+  return settings;
 }
 
-void WorkingCopy::enter() const {
-  fs::current_path(path_);
-  ::setenv("PWD", path_.c_str(), 1);
-}
-
-bool WorkingCopy::is_link_into_one(const fs::path& path) {
-  std::error_code no_link;
-  const fs::path target = read_symlink(path, no_link);
-  return std::ranges::find(target, fs::path(kTree)) != target.end();
-}
-
-void WorkingCopy::share_blank_files() { links_blank_files = true; }
-
-fs::path WorkingCopy::copy_of(const fs::path& real) const { return root_ / kTree / real.relative_path(); }
-
-// The nearest come first.
-void WorkingCopy::copy_contents(const fs::path& top) {
-  std::size_t entries_left = kMostEntries;
-  std::uintmax_t bytes_left = kMostCopiedBytes;
-  const auto copy_file_of = [&](const fs::directory_entry& file) {
-    std::error_code failed;
-    const std::uintmax_t size = file.file_size(failed);
-    if (failed || copies_.size() == kMostCopies || size > std::min(kLargestCopy, bytes_left) ||
-        (size == 0 && links_blank_files) || !may_be_written(file) || provenance::is_code(file))
-      return false;
-    const fs::path copy = copy_of(file);
-    if (!copy_file(file, copy, failed)) {
-      remove(copy);
-      return false;
+WorkingCopy::WorkingCopy(const fs::path& root, const vehicle::Programs& programs, const Options& options)
+    : options_(options) {
+  or_copy_error("copy the working directory", [&] {
+    create_directories(root);
+    root_ = canonical(root);
+    permissions(root_, fs::perms::owner_all);
+    given_.tree = root_ / kCopiedTree;
+    given_.top = copy_of(fs::current_path());
+    stand_ins_.emplace(options.outside_branches.empty() ? root_ : options.outside_branches, root_ / "bait");
+    std::map<std::string, fs::path> scripts = own_scripts(programs);
+    Wishes wishes = wishes_of(programs, scripts);
+    const bool resumes = is_directory(options.earlier);
+    if (resumes) std::ranges::copy(folders_of_changes(options.earlier), std::back_inserter(wishes.near));
+    const CopyPlan plan = plan_copy(wishes, root_);
+    for (const auto& [real, planned] : plan) make(real, planned);
+    // Only now, since a file's stamp changes as it gets a second name.
+    for (const auto& [real, planned] : plan) {
+      if (struct stat status{}; real != "/" && ::lstat(copy_of(real).c_str(), &status) == 0)
+        given_.stamps.emplace_hint(given_.stamps.end(), real.substr(1), os::stamp_of(status));
     }
-    bytes_left -= size;
-    last_write_time(copy, file.last_write_time(failed), failed);
-    copies_[copy.lexically_relative(path_)] = written_at(copy);
-    return true;
-  };
-  for (std::deque<fs::path> folders{top}; !folders.empty(); folders.pop_front()) {
-    const fs::path& folder = folders.front();
-    const auto entries = entries_of(folder, folder == top ? SIZE_MAX : entries_left);
-    if (folder != top && entries.size() > entries_left) {
-      create_symlink(folder, copy_of(folder));
-      continue;
-    }
-    if (folder != top) entries_left -= entries.size();
-    create_directory(copy_of(folder));
-    for (const fs::directory_entry& entry : entries) {
-      std::error_code gone;
-      const bool is_link = entry.is_symlink(gone);
-      if (is_link && is_link_into_one(entry)) continue;
-      names_.insert(entry.path().lexically_relative(top));
-      if (!is_link && entry.is_directory(gone) && may_hold_state(entry)) {
-        folders.push_back(entry);
-      } else if (is_link || !copy_file_of(entry)) {
-        create_symlink(entry, copy_of(entry));
-      }
-    }
-  }
+    if (resumes) restore_changes(options.earlier, given_);
+    if (options.is_durable) make_durable();
+    if (decoys_) decoys_->watch();
+    for (auto& [written, script] : scripts) script = copy_of(script);
+    link::start_programs_in(given_.top, scripts);
+    record::copied_root = given_.tree;
+  });
 }
 
-// For paths that begin with "..".
-void WorkingCopy::link_surroundings(const fs::path& top) const {
-  for (fs::path inner = top; inner.has_relative_path(); inner = inner.parent_path()) {
-    for (const fs::directory_entry& entry : entries_of(inner.parent_path())) {
-      if (entry.path() != inner) create_symlink(entry, copy_of(entry));
-    }
-  }
+WorkingCopy::~WorkingCopy() {
+  // Python has a folder there for each from which it has imported.
+  std::error_code left;
+  const char* cache = std::getenv("PYTHONPYCACHEPREFIX");
+  if (cache == nullptr || *cache == '\0') return;
+  fs::path folder = cache / root_.relative_path();
+  remove_all(folder, left);
+  while ((folder = folder.parent_path()) != cache && ::rmdir(folder.c_str()) == 0) continue;
 }
 
-void WorkingCopy::restore_changes(const fs::path& folder) {
-  std::ifstream deleted(folder / kDeleted);
-  // Only names of the copy itself, so that nothing is deleted through a link.
-  for (std::string name; std::getline(deleted, name, '\0');) {
-    if (names_.contains(name)) remove_all(path_ / name);
-  }
-  for (const fs::directory_entry& file : fs::recursive_directory_iterator(folder)) {
-    if (!file.is_regular_file() || file.path() == folder / kDeleted) continue;
-    fs::path place = path_;
-    bool above = true;
-    for (const fs::path& step : file.path().lexically_relative(folder)) {
-      above &= step == kParent && place != root_ / kTree;
-      place = above ? place.parent_path() : place / step;
-    }
-    create_directories(place.parent_path());
-    remove(place);
-    copy_file(file, place);
-    copies_.erase(place.lexically_relative(path_));
-  }
+fs::path WorkingCopy::copy_of(const fs::path& real) const {
+  return real.has_relative_path() ? given_.tree / real.relative_path() : given_.tree;
 }
 
-// A kill at any step leaves what the next call needs.
-void WorkingCopy::keep_changes(const fs::path& root, const fs::path& folder) {
-  std::ifstream file(root / kList);
-  if (const Json list = Json::from_cbor(file, true, false); !list.is_discarded()) {
-    gather_changes(root, list);
-    remove_all(folder);
-    remove(root / kList);
+void WorkingCopy::make(const fs::path& real, const Planned& planned) {
+  const fs::path copy = copy_of(real);
+  if (planned.as == Planned::As::nothing) return;
+  if (planned.as == Planned::As::itself) return create_symlink(real, copy);
+  if (planned.as == Planned::As::stand_in) return stand_ins_.value().make(copy);
+  if (S_ISDIR(planned.status.st_mode)) return os::copy_folder(planned.status, copy);
+  if (S_ISREG(planned.status.st_mode)) return make_file(real, planned.status);
+  std::error_code gone;
+  const fs::path target = read_symlink(real, gone);
+  if (gone) return;
+  // No link may lead out of the tree, as an absolute one would, or one that climbs past "/".
+  const bool stays = lies_in((copy.parent_path() / target).lexically_normal(), given_.tree);
+  const fs::path inside = copy_of((real.parent_path() / target).lexically_normal());
+  create_symlink(stays ? target : inside.lexically_relative(copy.parent_path()), copy);
+}
+
+void WorkingCopy::make_file(const fs::path& real, const struct stat& status) {
+  const fs::path copy = copy_of(real);
+  if (copy_settings().decoys.contains(real)) {
+    // A branch's copies could not be watched, so a run that uses one is flown afresh.
+    if (!options_.outside_branches.empty()) return stand_ins_.value().make(copy);
+    return (decoys_ ? *decoys_ : decoys_.emplace()).add(real, status, copy);
   }
-  if (!exists(root / kKept)) return;
-  create_directories(folder.parent_path());
-  std::error_code elsewhere;  // on another volume
-  rename(root / kKept, folder, elsewhere);
-  if (elsewhere)
-    copy(root / kKept, folder, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  if (const auto first = linked_.find({status.st_dev, status.st_ino}); first != linked_.end())
+    return create_hard_link(first->second, copy);
+  const os::Fd file(::open(real.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file && errno == ENOENT) return;
+  if (!file && errno == EACCES) return stand_ins_.value().make(copy);
+  os::checked(file.get(), real.c_str());
+  os::copy_file(file, status, copy);
+  if (status.st_nlink > 1) linked_[{status.st_dev, status.st_ino}] = copy;
+}
+
+// What has been restored must last. A mere copy that a power loss empties keeps its stamp on a journalling
+// file system, and so does not pass for a program's work. Those are synced too only if they are few, since it
+// takes seconds for thousands.
+void WorkingCopy::make_durable() const {
+  constexpr std::size_t kFewCopies = 64;
+  std::vector<fs::path> made{root_, root_.parent_path(), given_.tree};
+  std::vector<fs::path> copies;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(given_.tree)) {
+    if (entry.is_symlink() || entry.is_other()) continue;
+    const auto given = given_.stamps.find(entry.path().lexically_relative(given_.tree));
+    const bool is_copy = given != given_.stamps.end() && given->second == os::stamp_of(os::status_of(entry));
+    (is_copy ? copies : made).push_back(entry);
+  }
+  if (copies.size() <= kFewCopies) made.insert(made.end(), copies.begin(), copies.end());
+  os::sync_all(made);
+  write_copy_list(root_, given_);
+}
+
+void WorkingCopy::pass_on_reads_of_decoys() const {
+  if (decoys_) decoys_->flush();
+}
+
+void WorkingCopy::require_sufficient() const {
+  pass_on_reads_of_decoys();
+  if (const std::string words = lack(); !words.empty()) throw CopyError(words);
+}
+
+std::string WorkingCopy::lack() const {
+  if (!stand_ins_.value().were_used()) return "";
+  std::vector<std::string> used;
+  for (const auto& [name, stamp] : given_.stamps) {
+    const fs::path link = given_.tree / name;
+    if (std::error_code gone; StandIns::seems_used(link) && StandIns::is_one(read_symlink(link, gone)))
+      used.push_back(link.lexically_relative(given_.top));
+  }
+  constexpr std::size_t kMostNamed = 5;
+  used.resize(std::min(used.size(), kMostNamed));
+  return words_for_stand_in(used.empty() ? "a file or folder" : fmt::format("{}", fmt::join(used, " and ")));
+}
+
+void WorkingCopy::keep_changes(const fs::path& folder, const OriginalStamp& original) const {
+  const fs::path moved = or_copy_error("keep what the programs wrote", [&] {
+    const Gathered gathered = gather_changes(given_, root_ / kKept, original);
+    options_.is_durable ? commit(root_, gathered, folder) : replace_folder(folder, root_ / kKept);
+    return gathered.moved_stand_in;
+  });
+  if (!moved.empty()) throw CopyError(words_for_stand_in("what it has renamed to " + moved.string()));
+}
+
+void WorkingCopy::recover_changes(const fs::path& root, const fs::path& folder) {
+  or_copy_error("keep what the programs wrote", [&] {
+    if (const std::optional<Given> given = read_copy_list(root)) {
+      commit(root, gather_changes(*given, root / kKept), folder);
+    } else if (exists(root / kKept)) {
+      commit(root, {}, folder);
+    }
+  });
 }
 
 }  // namespace kestrel::shard

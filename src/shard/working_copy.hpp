@@ -1,44 +1,68 @@
-// A working directory for one run, in which its programs find all that the real one has, and change nothing
-// for any other run. See journal/a-runs-own-files.md.
+// A working directory for one run. No relative path leads from it to a file of the user's: each name is a
+// real copy, or a stand-in whose use is refused. See journal/a-runs-own-files.md.
 #pragma once
 
 #include <filesystem>
-#include <map>
+#include <optional>
 #include <set>
+
+#include "shard/changes.hpp"
+#include "shard/copy_plan.hpp"
+#include "shard/decoy_copies.hpp"
+#include "shard/stand_ins.hpp"
+#include "vehicle/programs.hpp"
 
 namespace kestrel::shard {
 
+// For every copy that this process and its forks make.
+struct CopySettings {
+  std::vector<std::string> sent;  // by --send
+  std::set<std::string> decoys;   // on a pool's worker
+};
+CopySettings& copy_settings();
+
+// All throw CopyError.
 class WorkingCopy {
  public:
-  // Other copies leave a root alone if its name ends so.
-  static constexpr const char* kSuffix = ".working";
+  struct Options {
+    // What keep_changes() has kept of an earlier part.
+    std::filesystem::path earlier{};
+    // Whether recover_changes() must work, even after a power loss.
+    bool is_durable = false;
+    // If the root is itself copied for each branch of the run: a folder outside it.
+    std::filesystem::path outside_branches{};
+  };
 
-  // Of this process's working directory, with what keep_changes() has put in `earlier`. It is made under
-  // `root`, which the caller removes.
-  explicit WorkingCopy(std::filesystem::path root, const std::filesystem::path& earlier = {});
+  // Of this process's working directory. It is made under `root`, which the caller removes. From now on,
+  // this process starts programs in it.
+  WorkingCopy(const std::filesystem::path& root, const vehicle::Programs& programs, const Options& options);
+  WorkingCopy(const WorkingCopy&) = delete;
+  WorkingCopy& operator=(const WorkingCopy&) = delete;
+  ~WorkingCopy();
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  // Makes it this process's working directory.
-  void enter() const;
-  // Whether that is a link into some copy, as a campaign's Relay makes them. No other run may follow it.
-  static bool is_link_into_one(const std::filesystem::path& path);
-  // Moves what programs have written in the copy under `root` to that folder, in place of what it holds.
-  // That copy may be one that a killed process has left.
-  static void keep_changes(const std::filesystem::path& root, const std::filesystem::path& folder);
-
-  // For a pool's worker, whose blank files are decoys that must see each read. From now on they are linked.
-  static void share_blank_files();
+  // Once a program has used a stand-in, words that say so. The run then shows nothing.
+  [[nodiscard]] std::string lack() const;
+  // Returns once a pool's worker can know of them all.
+  void pass_on_reads_of_decoys() const;
+  // Does that, and throws any lack.
+  void require_sufficient() const;
+  // Puts what they have changed in that folder, in place of what it holds.
+  void keep_changes(const std::filesystem::path& folder, const OriginalStamp& original = {}) const;
+  // Likewise, for a durable copy that a killed process has left. It may itself be killed, and called again.
+  static void recover_changes(const std::filesystem::path& root, const std::filesystem::path& folder);
 
  private:
   [[nodiscard]] std::filesystem::path copy_of(const std::filesystem::path& real) const;
-  void copy_contents(const std::filesystem::path& top);
-  void link_surroundings(const std::filesystem::path& top) const;
-  void restore_changes(const std::filesystem::path& folder);
+  void make(const std::filesystem::path& real, const Planned& planned);
+  void make_file(const std::filesystem::path& real, const struct stat& status);
+  void make_durable() const;
 
   std::filesystem::path root_;
-  std::filesystem::path path_;
-  std::map<std::string, std::int64_t> copies_;  // when each was written, by its path from `path_`
-  std::set<std::string> names_;                 // likewise: of all that it was given, links and folders too
+  Options options_;
+  Given given_;
+  std::optional<StandIns> stand_ins_;
+  std::optional<DecoyCopies> decoys_;
+  std::map<std::pair<dev_t, ino_t>, std::filesystem::path> linked_;  // the copies of files with several names
 };
 
 }  // namespace kestrel::shard

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "record/copied_paths.hpp"
+
 namespace kestrel::sim {
 namespace {
 
@@ -27,8 +29,9 @@ void ProgramChecks::add(const node::Claim& claim) {
     }
     text = fmt::format("check_state was given more than {} names", kMostStates);
   }
-  assertions_.try_emplace(claim.node, record::ProgramFailure{claim.at, vehicle_.nodes[claim.node].name,
-                                                             claim.life, "assertion", text});
+  assertions_.try_emplace(
+      claim.node, record::ProgramFailure{claim.at, vehicle_.nodes[claim.node].name, claim.life, "assertion",
+                                         record::with_users_paths(text)});
 }
 
 bool ProgramChecks::compare(State& state, const GivenState& given, StateImages::Place place) {

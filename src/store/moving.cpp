@@ -173,6 +173,8 @@ void move_with_links(const fs::path& from, const fs::path& to, Onto onto) {
   make_relative(destination);
 }
 
+void copy_whole(const fs::path& from, const fs::path& to) { copy_missing(from, to); }
+
 void remove_draft_of(const fs::path& path) { fs::remove(path.string() + kDraft); }
 
 }  // namespace kestrel::store

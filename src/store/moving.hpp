@@ -14,6 +14,8 @@ enum class Onto : std::uint8_t { nothing, its_copy };
 // has some in it, they lead where they did.
 void move_with_links(const std::filesystem::path& from, const std::filesystem::path& to,
                      Onto onto = Onto::nothing);
+// A synced copy in a new place, with links as they are.
+void copy_whole(const std::filesystem::path& from, const std::filesystem::path& to);
 // That which a move to this path has left, if it was cut short.
 void remove_draft_of(const std::filesystem::path& path);
 // Whether there is nothing at or under `path` but folders that can be listed, and plain files that are known.

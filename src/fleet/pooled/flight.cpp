@@ -8,6 +8,7 @@
 
 #include "fleet/own_directory.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet::pooled {
 
@@ -35,7 +36,7 @@ Flight::Flight(const Member& member, const fs::path& earlier, fs::path place, bo
                       std::bind_front(&Escort::visit, &escort),
                       std::bind_front(&Escort::has_cut_it_short, &escort)};
     options.on_verdict = std::bind_front(&Escort::conclude, &escort);
-    return run_in_own_directory(member.job, options);
+    return run_in_own_directory(member.job, options, output < 0 ? lack_note() : "");
   });
 }
 
@@ -44,8 +45,11 @@ Flight::~Flight() {
   ::munmap(&progress, sizeof progress);
   std::error_code left;  // until the job's end
   fs::remove_all(folder, left);
+  fs::remove(lack_note(), left);
   fs::remove_all(own_directory_of(folder), left);
 }
+
+std::string Flight::lack() const { return exists(lack_note()) ? vehicle::read_text(lack_note()) : ""; }
 
 void Flight::send(const Orders& orders) try {
   if (escort_) escort_->send(pool::text_of(orders));

@@ -19,11 +19,15 @@ class Flight {
   void send(const Orders& orders);
   std::optional<News> receive();
   bool has_ended() { return process_.has_ended(); }
+  // On a worker: see shard::WorkingCopy::lack.
+  [[nodiscard]] std::string lack() const;
 
   const std::filesystem::path folder;
   sim::Progress& progress = shared_progress(1).front();
 
  private:
+  [[nodiscard]] std::filesystem::path lack_note() const { return folder.string() + ".lack"; }
+
   std::optional<link::Channel> escort_;
   os::Child process_;
 };

@@ -4,7 +4,9 @@
 
 #include "disk/agreed_log.hpp"
 #include "fleet/earlier_fleet.hpp"
+#include "link/launcher.hpp"
 #include "record/reader.hpp"
+#include "shard/copy_plan.hpp"
 #include "sim/admission.hpp"
 #include "sim/bus_process.hpp"
 #include "store/disk_marks.hpp"
@@ -144,7 +146,10 @@ Stamps stamps_of_runs(const fs::path& folder) {
   for (const auto& [item, run] : runs_to_resume(folder)) {
     if (!store::holds_run(run)) continue;
     refuse_link(folder, run);
-    for (const fs::path& path : fs::recursive_directory_iterator(run)) refuse_link(folder, path);
+    for (const fs::path& path : fs::recursive_directory_iterator(run)) {
+      // A note carries the links that programs have made there.
+      if (!shard::lies_in(path.parent_path(), run / link::kWorkingFiles)) refuse_link(folder, path);
+    }
     stamps[item] = stamp_of(run);
   }
   return stamps;

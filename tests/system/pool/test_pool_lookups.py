@@ -13,10 +13,17 @@ CAMPAIGN = "campaign vehicle.toml --seeds 2 --duration 0.6 --no-shrink --no-rand
 
 
 @pytest.fixture
-def far(tmp_path_factory):
+def tmp_path(tmp_path):
+    """Runs get a copy of the folder above only if that is small."""
+    (tmp_path / "job").mkdir()
+    return tmp_path / "job"
+
+
+@pytest.fixture
+def far(tmp_path):
     """A folder outside the job's, as its programs name it."""
-    folder = tmp_path_factory.mktemp("far")
-    (folder / "site").mkdir()
+    folder = tmp_path.with_name("far")
+    (folder / "site").mkdir(parents=True)
     for name in "gains.ini", "tuning.py", "site/gains.ini":
         (folder / name).touch()
     return f"../{folder.name}"

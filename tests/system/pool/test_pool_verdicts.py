@@ -217,10 +217,11 @@ def test_a_program_finds_the_files_that_it_only_tests_for(make_pool, tmp_path):
     fleet.command.wait(1)
 
 
-def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tmp_path_factory):
+def test_a_program_that_does_without_a_distant_file_has_not_passed(make_pool, tmp_path):
     pool = make_pool()
     pool.servers[0].start()
-    beside = tmp_path_factory.mktemp("beside")
+    pool.folder, beside = tmp_path / "project", tmp_path / "beside"
+    pool.folder.mkdir(), beside.mkdir()
     fleet = Fleet(
         pool, "--vehicles", 1, start=reads_its_settings(beside).replace("etc/", f"../{beside.name}/etc/")
     )

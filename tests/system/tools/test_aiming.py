@@ -157,7 +157,7 @@ def test_programs_in_c_and_cpp_and_their_plants_branch(here, root, binary, tmp_p
     "first, why",
     [
         ("import _thread, time\n_thread.start_new_thread(time.sleep, (999,))", "has threads"),
-        ("log = open(__file__, 'a')", "has a file open for writing that is not its run's own"),
+        ("log = open(OUTSIDE, 'a')", "has a file open for writing that is not its run's own"),
         ("import sqlite3\n(db := sqlite3.connect('db')).execute('pragma user_version=1')", "has an SQLite"),
         ("pipe = os.pipe()", "has a socket, a pipe or a device open"),
         ("import mmap\nshared = mmap.mmap(-1, 9)", "has shared memory"),
@@ -166,6 +166,7 @@ def test_programs_in_c_and_cpp_and_their_plants_branch(here, root, binary, tmp_p
 )
 def test_a_program_that_cannot_be_forked_is_replayed(aim, tmp_path, first, why):
     program = VALVE.replace("FOUND_OPEN", "os.remove(self.note)")
+    first = first.replace("OUTSIDE", repr(str(tmp_path / "log")))
     said = aim(first + program, "--around", "opened", "--seeds", 3).stdout
     assert f"3 runs were replayed from the start, and not branched: the program of unit {why}" in said
     aim(program, "--around", "opened", "--seeds", 3, out="forked")

@@ -27,7 +27,7 @@ class Body(kestrel.Plant):
     def on_step(self, span_ns):
         now = self.host.read("inertia"), self.host.read("target")
         if now != self.seen:
-            print(*now, file=open(os.path.dirname(__file__) + "/seen", "a"))
+            print(*now, file=open(os.environ["SEEN"], "a"))
             self.seen = now
         self.host.check(eval(os.environ["STABLE"], {"inertia": now[0]}) or not now[1], "it tumbles")
 kestrel.run(Body())
@@ -47,7 +47,7 @@ def campaign(kestrel, environment, tmp_path):
 
     def run(*options, stable="True", status=None):
         (tmp_path / "seen").write_text("")
-        variables = environment | {"STABLE": stable}
+        variables = environment | {"STABLE": stable, "SEEN": str(tmp_path / "seen")}
         return kestrel(
             "campaign", "sat.toml", "slew.toml", *options, cwd=tmp_path, env=variables, status=status
         )

@@ -1,12 +1,9 @@
 """A verdict is on the programs that it names, and no run sees the files of another."""
 
 import hashlib
-import os
 import shutil
-import subprocess
 
 import pytest
-from running import eventually
 from runs import summary_of
 from sketches import crash, write_scenario
 
@@ -115,22 +112,6 @@ def test_a_runs_files_last_through_restarts_and_resumes_and_no_longer(here, heat
     assert (tmp_path / "run/earlier/001/files/boots").read_text() == "xxxx"
 
 
-def test_a_first_start_may_wait_for_another_process_and_leaves_nothing_to_the_runs(
-    binary, environment, heater, tmp_path
-):
-    wait = (
-        "open('boots', 'a').write('x')\nwhile not os.path.exists('go'):\n    __import__('time').sleep(0.01)"
-    )
-    heater("pass", wait)
-    with subprocess.Popen([binary, *CAMPAIGN, "--out", "out"], cwd=tmp_path, env=environment) as campaign:
-        try:
-            eventually((tmp_path / "boots").exists, "the program's signal")
-        finally:
-            (tmp_path / "go").touch()
-    assert campaign.returncode == 0 and not os.path.lexists(tmp_path / "boots")
-    assert [(tmp_path / f"out/files/seed-{seed}/boots").read_text() for seed in range(1, 5)] == ["x"] * 4
-
-
 def editing(tmp_path, at_start, edit):
     """A program's first lines, which run `edit` in that one of its starts."""
     starts = tmp_path / "starts"
@@ -150,10 +131,8 @@ def test_a_campaign_stops_when_a_program_changes(here, heater, tmp_path, name, a
 
 
 def test_a_run_is_flown_again_if_its_program_was_changed_and_changed_back(here, heater, tmp_path):
-    heater(
-        "pass",
-        editing(tmp_path, 3, "text = open(__file__).read(); open(__file__, 'w').write(text); 1 / 0"),
-    )
+    real = repr(str(tmp_path / "heater.py"))
+    heater("pass", editing(tmp_path, 3, f"text = open({real}).read(); open({real}, 'w').write(text); 1 / 0"))
     here(*CAMPAIGN, "--out", "out")
     assert len((tmp_path / "starts").read_text()) == 6
 
@@ -167,7 +146,7 @@ def test_a_program_may_write_to_its_argument(here, heater, tmp_path):
 
 @pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 2, "--at-once", 1]])
 def test_a_summary_names_each_program_that_was_started(here, heater, tmp_path, command):
-    heater("pass", editing(tmp_path, 1, "open(__file__, 'a').write('#')"))
+    heater("pass", editing(tmp_path, 1, f"open('{tmp_path}/heater.py', 'a').write('#')"))
     shutil.copy(tmp_path / "heater.py", tmp_path / "before")
     faults = [crash("heater", 30, restart_after_ms=10)] if command == ["run"] else []
     here(*command, "vehicle.toml", write_scenario(tmp_path, 0.1, *faults), "--out", "out")
