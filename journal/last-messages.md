@@ -15,9 +15,11 @@
 
 A message is superseded only by a later one that is synced, since one that is not may never be accepted.
 
-## How a disk gets those that it lacks
+## How a disk got those that it lacked, in 0.8.0
 
-Lists and chunks deal in ranges, and these entries are few and far apart. So they have a query of their own (`log/heir.hpp`).
+This design lost data, and [covered ranges](covered-ranges.md) replaced it.
+
+Lists and chunks deal in ranges, and these entries are few and far apart. So they have a query of their own (the Heir).
 
 | design | result |
 | --- | --- |

@@ -33,11 +33,11 @@ bool catch_up(verify::Checker& checker, const record::Reader& reader) {
   }
 }
 
-// The retention limit may since have dropped the evidence. False if the run found nothing wrong with the log.
-bool tell_earlier_breach(const verify::Verdict& verdict) {
+// False if it has found nothing wrong with the log.
+bool tell_breach(const verify::Verdict& verdict, std::string_view preface) {
   for (const verify::Violation& one : verdict[verify::Promise::durability].first) {
     if (one.check != "lost" && one.check != "changed") continue;
-    fmt::print(stderr, "kestrel: the run found earlier that {}\n", one.what);
+    fmt::print(stderr, "kestrel: {}{}\n", preface, one.what);
     return true;
   }
   return false;
@@ -71,7 +71,9 @@ class LogCommand final : public Command {
     const int status = recover(vehicle, reader.info().lineage, checker.accepted());
     if (status == kExitOk && !knows_accepts) return kExitBadInput;
     if (status != kExitOk || !vehicle.hardware.disk_retention || part()) return status;
-    return tell_earlier_breach(checker.so_far()) ? kExitBroken : kExitOk;
+    // The retention limit may since have dropped the evidence.
+    if (tell_breach(checker.so_far(), "the run found earlier that ")) return kExitBroken;
+    return tell_breach(checker.finish(last_messages_), "") ? kExitBroken : kExitOk;
   }
 
  private:
@@ -110,6 +112,10 @@ class LogCommand final : public Command {
                            : store::own_disks(directory_, lineage, vehicle_file_.empty());
     disk::AgreedLog log(disks, part());
     log.add_last_messages();
+    last_messages_.retained_from = log.retained_from();
+    last_messages_.stream_ends = [disks](const disk::RangeSet& except) {
+      return disk::AgreedLog(disks).stream_ends(except);
+    };
     const bool agreed = print(log, vehicle, accepted);
     const disk::Range read = part().value_or(kWhole);
     const auto missing_from = [&](record::Position from) {
@@ -205,6 +211,7 @@ class LogCommand final : public Command {
   std::filesystem::path vehicle_file_;
   std::optional<std::uint64_t> from_;
   std::optional<std::uint64_t> to_;
+  verify::RecoveredLog last_messages_;  // of the disks that have been printed
   bool log_has_entries_ = false;
 };
 

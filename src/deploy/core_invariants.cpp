@@ -48,6 +48,13 @@ void CoreInvariants::check(const State& now, Seen& seen) {
     check_confirmed(now, extends && before.trusted ? before.confirmed : seen.confirmed);
 }
 
+void CoreInvariants::check_disk(const protocol::core::Follower& node, DiskInvariants::Seen& seen) {
+  if (!vehicle_.hardware.disk_retention) return;
+  if (node.trusted()) disks_.note_log(node.chain);
+  disks_.note_safe(node.frontier.safe_range());
+  require(disks_.check_limit(node.context.self, *node.context.ports.store, seen), node.context.self);
+}
+
 void CoreInvariants::check_data(const State& now, const Seen& before, bool extends) {
   if (now.event == nullptr) return;
   const Chain& chain = now.chain;

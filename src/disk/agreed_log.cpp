@@ -80,13 +80,18 @@ RangeSet AgreedLog::held() const {
   return all;
 }
 
-std::vector<Position> AgreedLog::stream_ends() {
+std::vector<Position> AgreedLog::stream_ends(RangeSet except) {
+  for (const Reader& reader : readers_) except.add(reader.log->holes());
   std::vector<Position> ends(kMaxStreams);
   for (const Reader& reader : readers_) {
+    std::vector<Position> positions = reader.log->last_messages();
     for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
-      const auto position = reader.log->latest(stream);
-      if (Entry entry; position && *position >= ends[stream] && reader.log->read(*position, {&entry, 1}) == 1)
-        ends[stream] = *position + 1;
+      if (const auto position = reader.log->latest(stream)) positions.push_back(*position);
+    }
+    for (Entry entry; const Position position : positions) {
+      if (!except.contains(position) && reader.log->read(position, {&entry, 1}) == 1 &&
+          entry.stream < kMaxStreams)
+        ends[entry.stream] = std::max(ends[entry.stream], position + 1);
     }
   }
   return ends;

@@ -31,8 +31,9 @@ class AgreedLog {
   // Anywhere, and not only in the part.
   [[nodiscard]] RangeSet held() const;
   [[nodiscard]] bool holds_any() const { return !held().empty(); }
-  // By stream: just after the last of its messages that some disk can read, or 0.
-  [[nodiscard]] std::vector<Position> stream_ends();
+  // By stream: just after the last of its messages that some disk can read, or 0. Those in a hole that all
+  // have closed do not count, nor those at these positions.
+  [[nodiscard]] std::vector<Position> stream_ends(RangeSet except);
   // The next start changes no segment that holds anything below there, unless its disk is far behind.
   [[nodiscard]] Position settled_end() const;
   // It differs once such a segment has been changed, added or removed. Nothing if the media cannot tell.

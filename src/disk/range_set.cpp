@@ -1,6 +1,7 @@
 #include "disk/range_set.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::disk {
 
@@ -30,6 +31,25 @@ std::optional<Range> RangeSet::from(Position from) const {
   const auto found = std::ranges::upper_bound(ranges_, from, {}, &Range::end);
   if (found == ranges_.end()) return std::nullopt;
   return Range{std::max(found->first, from), found->end};
+}
+
+RangeSet RangeSet::within(const RangeSet& other) const {
+  RangeSet both;
+  for (const Range& range : ranges_) {
+    for (auto part = other.from(range.first); part && part->first < range.end; part = other.from(part->end))
+      both.add({part->first, std::min(part->end, range.end)});
+  }
+  return both;
+}
+
+RangeSet RangeSet::without(const RangeSet& other) const {
+  RangeSet left;
+  for (Range range : ranges_) {
+    for (auto part = other.from(range.first); part && part->first < range.end; part = other.from(part->end))
+      left.add({std::exchange(range.first, part->end), part->first});
+    left.add(range);
+  }
+  return left;
 }
 
 bool RangeSet::contains(Position position) const {

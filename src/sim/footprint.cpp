@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "deploy/cross_link.hpp"
+#include "node/log_options.hpp"
 #include "record/writer.hpp"
 #include "sim/in_memory.hpp"
 #include "verify/checker.hpp"
@@ -45,11 +46,42 @@ std::string time_text(Seconds time) {
   return fmt::format("{:.1f} hours", std::ceil(time.count() / 360) / 10);
 }
 
+// Of a stream's declared rate. One replica sends a state's checkpoints, and only now and then.
+double share_sent(const vehicle::Vehicle& vehicle, StreamId id) {
+  const vehicle::Stream& stream = vehicle.streams[id];
+  for (const vehicle::State& state : vehicle.states) {
+    if (!state.has_stream(id) || stream.retired) continue;
+    const int messages = state.is(vehicle::State::kPart, id) ? state.parts() : 1;
+    return std::min(messages * Seconds(stream.period) / state.every, 1.0) /
+           std::popcount(state.replicas & ~vehicle.retired_nodes());
+  }
+  return stream.retired || !stream.is_declared() ? 0 : 1;
+}
+
+// The limit is a count of messages, as if each stream went as fast as it may. A state holds it at the mark of
+// the checkpoint before its last.
+Seconds retained_length(const vehicle::Vehicle& vehicle) {
+  const disk::LogOptions options = node::log_options(vehicle, {});
+  const std::uint64_t count = std::reduce(options.retain_per_start.begin(), options.retain_per_start.end(),
+                                          options.retain_entries.value() + options.retention_grain);
+  double rate = 0;
+  for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams)
+    rate += share_sent(vehicle, id++) * stream.burst / Seconds(stream.period).count();
+  Seconds length =
+      rate == 0 ? Seconds(*vehicle.hardware.disk_retention) : Seconds(static_cast<double>(count) / rate);
+  for (const vehicle::State& state : vehicle.states) {
+    const vehicle::Stream& parts = vehicle.streams[state.first_stream + vehicle::State::kPart];
+    const Nanos transfer = state.parts() * parts.period + 3 * vehicle.deadline(parts);
+    length = std::max<Seconds>(length, 2 * Seconds(std::max(state.every, transfer)) + transfer);
+  }
+  return length;
+}
+
 }  // namespace
 
 Footprint::Footprint(const vehicle::Vehicle& vehicle, const std::string& protocol)
     : disks_(verify::keeps_log(protocol) ? std::popcount(vehicle.computers()) : 0),
-      retention_(vehicle.hardware.disk_retention.value_or(kNever)) {
+      retained_(vehicle.hardware.disk_retention ? std::optional(retained_length(vehicle)) : std::nullopt) {
   Job job{.vehicle = vehicle, .scenario = {}, .protocol = protocol};
   job.scenario.duration = kTrialBits * vehicle.bit_time();
   for (vehicle::Node& node : job.vehicle.nodes) node.program.clear();
@@ -73,21 +105,29 @@ Footprint::Footprint(const vehicle::Vehicle& vehicle, const std::string& protoco
   log_bytes_ = entry_bytes + kBlockHeaderBytes * std::min(messages, syncs / disks_);
   link_mbit_s_ = vehicle.hardware.cross_link_mbit_s();
   least_link_mbit_s_ = std::ceil(deploy::kLeastLinkMargin * 8 * entry_bytes / 1e3) / 1e3;
-  link_refill_ = deploy::link_refill_time(vehicle, entry_bytes * Seconds(log_length()).count());
+
+  // Each stream may also have a last message, below the limit.
+  double plain_seconds = 0;
+  double plain_frames = 0;
+  for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) {
+    const double kept =
+        share_sent(vehicle, id++) * stream.burst * (log_length() / stream.period) + (retained_ ? 1 : 0);
+    plain_seconds += kept * vehicle.framing.mean_message_bits(stream.bytes) / vehicle.bitrate;
+    plain_frames += kept * vehicle.framing.frames_for(stream.bytes);
+    last_bytes_ += retained_ ? deploy::logged_bytes(stream.bytes) : 0;
+  }
+  link_refill_ = deploy::link_refill_time(vehicle, entry_bytes * log_length().count() + last_bytes_);
 
   const double spare = 1 - std::reduce(trial.load[0].begin(), trial.load[0].end());
   if (spare < 0.005) return;
-  seconds_to_copy_ = vehicle.application_load() / spare;
-  if (!vehicle.hardware.is_stock()) return;
-  // At most one frame goes in two reactions.
-  const double data_frames = std::max(messages, payload / sizeof(can::Bytes));
-  seconds_to_copy_ =
-      std::max(*seconds_to_copy_, data_frames * 2 * Seconds(vehicle.hardware.reaction).count());
+  // On stock adapters at most one frame goes in two reactions.
+  const Seconds reaction = vehicle.hardware.is_stock() ? vehicle.hardware.reaction : Nanos{0};
+  bus_refill_ = Seconds(1) + 1.25 * std::max(Seconds(plain_seconds / spare), plain_frames * 2 * reaction);
 }
 
 double Footprint::log_bytes_after(Nanos duration) const {
-  return std::min(log_bytes_ * Seconds(duration).count(),
-                  log_bytes_ * Seconds(retention_).count() + kBytesPastRetention);
+  const double all = log_bytes_ * Seconds(duration).count();
+  return retained_ ? std::min(all, log_bytes_ * retained_->count() + last_bytes_ + kBytesPastRetention) : all;
 }
 
 double Footprint::bytes_after(Nanos duration, Nanos keep, int disks) const {
@@ -96,11 +136,6 @@ double Footprint::bytes_after(Nanos duration, Nanos keep, int disks) const {
   const std::int64_t checkpoints = kept / volume;
   return record_bytes_ * Seconds(kept).count() + kCheckpointBytes * static_cast<double>(checkpoints) +
          disks * log_bytes_after(duration);
-}
-
-std::optional<Seconds> Footprint::refill_after(Nanos duration) const {
-  if (!seconds_to_copy_) return std::nullopt;
-  return Seconds(1) + 1.25 * *seconds_to_copy_ * Seconds(duration);
 }
 
 std::string Footprint::text() const {
@@ -112,22 +147,20 @@ std::string Footprint::text() const {
   return text + refill_text();
 }
 
-Nanos Footprint::log_length() const { return retention_ == kNever ? kDay : retention_; }
-
 std::string Footprint::refill_text() const {
-  const std::optional<Seconds> on_buses = refill_after(log_length());
   const auto within = [&](Seconds time) {
     return fmt::format("A replaced disk is refilled within about {} {}.\n", time_text(time),
-                       retention_ == kNever ? "for each day of log, unless disk_retention_s bounds the log"
-                                            : "once the log has grown to disk_retention_s");
+                       !retained_ ? "for each day of log, unless disk_retention_s bounds the log"
+                                  : "once the log has grown to disk_retention_s");
   };
   const std::string no_time = "The bus has next to no time to spare for refilling a replaced disk.\n";
   if (link_refill_) {
-    const std::string text = within(std::min(*link_refill_, on_buses.value_or(*link_refill_)));
+    const std::string text = within(std::min(*link_refill_, bus_refill_.value_or(*link_refill_)));
     return text + fmt::format("That counts on the cross-link of {} Mbit/s. ", link_mbit_s_) +
-           (on_buses ? fmt::format("If it fails, the buses need {}.\n", time_text(*on_buses)) : no_time);
+           (bus_refill_ ? fmt::format("If it fails, the buses need {}.\n", time_text(*bus_refill_))
+                        : no_time);
   }
-  const std::string text = on_buses ? within(*on_buses) : no_time;
+  const std::string text = bus_refill_ ? within(*bus_refill_) : no_time;
   if (link_mbit_s_ == 0) return text;
   return text + fmt::format("The cross-link promises no shorter time, since it has under {} Mbit/s.\n",
                             least_link_mbit_s_);
@@ -137,15 +170,14 @@ nlohmann::ordered_json Footprint::json() const {
   const auto seconds = [](std::optional<Seconds> time) {
     return time ? nlohmann::ordered_json(std::ceil(time->count())) : nullptr;
   };
-  const std::optional<Seconds> on_buses = refill_after(log_length());
-  const bool by_link = link_refill_ && (!on_buses || link_refill_ < on_buses);
+  const bool by_link = link_refill_ && (!bus_refill_ || link_refill_ < bus_refill_);
   nlohmann::ordered_json told{{"day_bytes", std::llround(bytes_after(kDay, kNever, disks_))},
                               {"day_record_bytes", std::llround(bytes_after(kDay, kNever, 0))},
                               {"day_log_bytes", std::llround(log_bytes_after(kDay))},
-                              {"refill_s", seconds(by_link ? link_refill_ : on_buses)},
-                              {"refill_of_s", Seconds(log_length()).count()}};
+                              {"refill_s", seconds(by_link ? link_refill_ : bus_refill_)},
+                              {"refill_of_s", log_length().count()}};
   if (link_mbit_s_ == 0) return told;
-  told["refill_on_buses_s"] = seconds(on_buses);
+  told["refill_on_buses_s"] = seconds(bus_refill_);
   told["cross_link"] = {
       {"mbit_s", link_mbit_s_}, {"least_mbit_s", least_link_mbit_s_}, {"refill_s", seconds(link_refill_)}};
   return told;

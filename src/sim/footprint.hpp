@@ -22,19 +22,18 @@ class Footprint {
 
  private:
   [[nodiscard]] double log_bytes_after(Nanos duration) const;
-  // What Recovery promises for the log of a run that long. Nothing if the bus has no time to spare.
-  [[nodiscard]] std::optional<Seconds> refill_after(Nanos duration) const;
-
   // Of the log that is meant: a day's, or all that is retained.
-  [[nodiscard]] Nanos log_length() const;
+  [[nodiscard]] Seconds log_length() const { return retained_.value_or(std::chrono::days(1)); }
   [[nodiscard]] std::string refill_text() const;
 
   int disks_;
-  Nanos retention_;
+  std::optional<Seconds> retained_;
+  double last_bytes_ = 0;  // of the last messages
   // Each for a second of bus time.
   double record_bytes_ = 0;
   double log_bytes_ = 0;
-  std::optional<double> seconds_to_copy_;
+  // What Recovery promises for that log. Nothing if the bus has no time to spare.
+  std::optional<Seconds> bus_refill_;
   // If it has a cross-link and a log.
   double link_mbit_s_ = 0;
   double least_link_mbit_s_ = 0;

@@ -51,7 +51,7 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks, c
           [disks] { return disk::AgreedLog(disks).retained_from(); },
           written_until,
           unread,
-          [disks] { return disk::AgreedLog(disks).stream_ends(); },
+          [disks](const disk::RangeSet& except) { return disk::AgreedLog(disks).stream_ends(except); },
           is_known ? *checked : CheckedLog{},
           to_note};
 }

@@ -10,6 +10,7 @@ Durability::Durability(CheckContext& context)
 
 void Durability::on_holding(const record::Holding& holding, const Copies& copies) {
   using enum record::Holding::Kind;
+  if (holding.kind == latest_given && is_void(holding.first)) return;
   if (const auto stale = latest_.on_holding(holding)) {
     report(Promise::durability, "latest-stale", {1, stale->accepted},
            fmt::format("{}'s fetch_latest gave nothing as new as the message of {} that was accepted",
@@ -31,8 +32,10 @@ void Durability::on_holding(const record::Holding& holding, const Copies& copies
     lost_.on_lacked(holding);
   } else if (holding.kind == inventory) {
     lost_.on_found_limit(holding.end);
+    dropped_to_ = std::max(dropped_to_, holding.end);
     note_losses(copies);
   } else if (holding.kind == dropped) {
+    note_void(holding, copies);
     judge_drop(holding, copies);
     forget_dropped(holding);
   }
@@ -46,6 +49,22 @@ void Durability::on_replaced(NodeSet disks, const Copies& copies) {
 void Durability::note_losses(const Copies& copies) {
   const Nanos now = context_->situation.now();
   if (lost_.note(copies, now)) context_->verdict.breach_times.add(now);
+}
+
+// A computer that is down may have synced more than it has told.
+void Durability::note_void(const record::Holding& dropped, const Copies& copies) {
+  record::Position first = std::exchange(dropped_to_, std::max(dropped_to_, dropped.end));
+  if ((context_->vehicle.computers() & ~context_->situation.health().correct) != 0) return;
+  for (; first < dropped.end; first = copies.end_of(first)) {
+    const record::Position end = std::min(copies.end_of(first), dropped.end);
+    const Holders& holders = copies.at(first);
+    if (!holders.accepted && holders.real == 0 && delivered_.next_held(first) < end) void_[first] = end;
+  }
+}
+
+bool Durability::is_void(record::Position position) const {
+  const auto next = void_.upper_bound(position);
+  return next != void_.begin() && position < std::prev(next)->second;
 }
 
 void Durability::judge_drop(const record::Holding& dropped, const Copies& copies) {
@@ -175,7 +194,9 @@ void Durability::judge_last_messages(const RecoveredLog& log, record::Position d
   const std::vector<record::Position>& owed = latest_.ends();
   const auto is_dropped = [&](record::Position end) { return end > old_end_ && end <= dropped_to; };
   if (!log.stream_ends || std::ranges::none_of(owed, is_dropped)) return;
-  const std::vector<record::Position> found = log.stream_ends();
+  disk::RangeSet except;
+  for (const auto& [first, end] : void_) except.add({first, end});
+  const std::vector<record::Position> found = log.stream_ends(except);
   BlockDigests::Discrepancy lost;
   for (std::size_t stream = 0; stream < owed.size(); ++stream) {
     if (is_dropped(owed[stream]) && found[stream] < owed[stream] && lost.count++ == 0)
@@ -187,7 +208,7 @@ void Durability::judge_last_messages(const RecoveredLog& log, record::Position d
 void Durability::finish(const RecoveredLog& log) {
   judge_read_backs(~record::Position{0});
   context_->verdict.had_disks = static_cast<bool>(log.scan);
-  if (!log.scan) return;
+  if (!log.scan) return judge_last_messages(log, log.retained_from);
   record::Position read_to = delivered_first_;
   for (const auto& [node, disk] : disks_) read_to = std::max(read_to, disk.limit);
   context_->verdict.dropped_unread = log.retained_from > read_to;

@@ -27,8 +27,8 @@ struct CheckedLog {
 // The agreed log as recovered from the disks alone.
 struct RecoveredLog {
   using Visit = std::function<void(record::Position, const record::HistoryEntry&)>;
-  // Those parts, in rising positions; a position that two disks disagree on comes twice. If empty, no disks
-  // are checked.
+  // Those parts, in rising positions; a position that two disks disagree on comes twice. If empty, the disks
+  // are checked only by `stream_ends`.
   std::function<void(const disk::RangeSet&, const Visit&)> scan;
   record::Position retained_from = 0;  // under the user's retention limit
   // The same before the record was read. The disks of a run that is still going have moved on since.
@@ -39,8 +39,9 @@ struct RecoveredLog {
   std::function<Nanos()> written_until{};
   // A scan has met read errors, which may pass.
   std::shared_ptr<const bool> unread{};
-  // By stream: just after the last of its messages that some disk can read, or 0.
-  std::function<std::vector<record::Position>()> stream_ends{};
+  // By stream: just after the last of its messages that some disk can read, or 0. Those in a hole that all
+  // have closed do not count, nor those at the given positions.
+  std::function<std::vector<record::Position>(const disk::RangeSet&)> stream_ends{};
   // What an earlier verdict has checked, and has not changed since.
   CheckedLog checked{};
   // What this one may note for the next. The checker adds the sums, or clears it if it finds anything

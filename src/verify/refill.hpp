@@ -6,6 +6,7 @@
 #include "record/observer.hpp"
 #include "verify/check_context.hpp"
 #include "verify/copies.hpp"
+#include "verify/last_copies.hpp"
 #include "verify/refill_pace.hpp"
 
 namespace kestrel::verify {
@@ -34,7 +35,8 @@ class Refill {
   KESTREL_SAVED_EXCEPT((context_, computers_, plain_bits_), copies_, pace_, delivered_, accepted_,
                        era_starts_, used_, retained_from_, accepted_bits_, accepted_bytes_, accepted_frames_,
                        accepts_, correct_, bad_disks_, full_disks_, spare_used_, lost_, lost_below_,
-                       disk_faults_, disks_may_be_old_, reported_, unlisted_, next_due_, last_accepts_);
+                       disk_faults_, disks_may_be_old_, reported_, unlisted_, next_due_, last_accepts_,
+                       last_delivered_, last_copies_);
 
  private:
   using Position = record::Position;
@@ -76,6 +78,8 @@ class Refill {
   Position retained_from_ = 0;
   std::vector<double> plain_bits_;             // by stream
   std::map<StreamId, Position> last_accepts_;  // only under a retention limit
+  std::vector<Position> last_delivered_;       // likewise, by stream
+  LastCopies last_copies_;
   double accepted_bits_ = 0;
   std::uint64_t accepted_bytes_ = 0;
   std::uint64_t accepted_frames_ = 0;

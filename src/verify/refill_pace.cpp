@@ -31,8 +31,8 @@ const vehicle::Vehicle& RefillPace::vehicle_now() const {
   return part != context_->parts.end() && part->second.vehicle ? *part->second.vehicle : context_->vehicle;
 }
 
-NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry,
-                          double last_messages) {
+NodeSet RefillPace::judge(const Copies& copies, const LastCopies& last_copies, Nanos time_of_an_entry,
+                          double bytes_of_an_entry, double last_messages) {
   running_ = false;
   if (replaced_ == 0) return 0;
   Situation& situation = context_->situation;
@@ -50,6 +50,10 @@ NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double b
     lacking |= ~holders.synced;
     if ((holders.real & correct_) != 0) neglected |= ~holders.synced;
   }
+  for_each_node(replaced_ & ~neglected, [&](NodeId node) {
+    if (last_copies.lacked_by(node, ~NodeSet{0}) != 0) lacking |= only(node);
+    if (last_copies.lacked_by(node, correct_) != 0) neglected |= only(node);
+  });
 
   Verdict& verdict = context_->verdict;
   const NodeSet whole = replaced_ & fit_ & ~lacking;
@@ -70,21 +74,22 @@ NodeSet RefillPace::judge(const Copies& copies, Nanos time_of_an_entry, double b
   if (owed == 0) return whole;
   if (copied_at_ != kNever &&
       situation.now() > since_ + std::chrono::seconds(1) + (copied_at_ - since_) * 5 / 4) {
-    report(owed, copies, since_,
+    report(owed, copies, last_copies, since_,
            fmt::format("the spare capacity needed only {} to copy the log", millis(copied_at_ - since_)));
   } else if (linked_since) {
-    report(owed, copies, *linked_since,
+    report(owed, copies, last_copies, *linked_since,
            fmt::format("the cross-link was faultless, and the log had only {:.0f} bytes", bytes));
   }
   return whole;
 }
 
-void RefillPace::report(NodeSet nodes, const Copies& copies, Nanos since, const std::string& although) {
+void RefillPace::report(NodeSet nodes, const Copies& copies, const LastCopies& last_copies, Nanos since,
+                        const std::string& although) {
   late_ |= nodes;
   const Nanos now = context_->situation.now();
   for_each_node(nodes, [&](NodeId node) {
     context_->breach(Promise::recovery, "refill-time", now, [&]() -> CheckContext::Description {
-      std::uint64_t missing = 0;
+      std::uint64_t missing = last_copies.lacked_by(node, ~NodeSet{0});
       for (const auto& [holders, alike] : copies.by_holders())
         missing +=
             holders.accepted && holders.real != 0 && !contains(holders.synced, node) ? alike.entries : 0;

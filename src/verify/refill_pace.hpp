@@ -4,6 +4,7 @@
 
 #include "verify/check_context.hpp"
 #include "verify/copies.hpp"
+#include "verify/last_copies.hpp"
 #include "verify/link_pace.hpp"
 
 namespace kestrel::verify {
@@ -16,7 +17,8 @@ class RefillPace {
   // A further fault gives each disk all of its time again.
   void start_over();
   // Returns the disks that have become whole. `last_messages`: below the retention limit, in mean entries.
-  NodeSet judge(const Copies& copies, Nanos time_of_an_entry, double bytes_of_an_entry, double last_messages);
+  NodeSet judge(const Copies& copies, const LastCopies& last_copies, Nanos time_of_an_entry,
+                double bytes_of_an_entry, double last_messages);
   LinkPace& link() { return link_; }
   // Whether some disk's time is running out.
   [[nodiscard]] bool running() const { return running_; }
@@ -30,7 +32,8 @@ class RefillPace {
   // A later resume may have added a link, or changed its rate.
   [[nodiscard]] const vehicle::Vehicle& vehicle_now() const;
   // `although`: why it should have been whole.
-  void report(NodeSet nodes, const Copies& copies, Nanos since, const std::string& although);
+  void report(NodeSet nodes, const Copies& copies, const LastCopies& last_copies, Nanos since,
+              const std::string& although);
 
   Link<CheckContext> context_;
   NodeSet replaced_ = 0;  // and not yet whole

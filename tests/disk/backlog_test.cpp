@@ -54,7 +54,7 @@ TEST_P(FailingDisk, IsGivenLittleToWriteAndTheFirstGoodSyncSavesAll) {
 }
 
 TEST_P(FailingDisk, ForgetsOldEntriesThatOthersHaveSyncedAndSaysSo) {
-  log.note_safe(1'000'001);
+  log.note_safe({0, 1'000'001});
   fail_for(20'000);
   const Range held = log.held_from(0).value_or(Range{});
   EXPECT_LE(end - held.first, 8192 * kPerSync);
@@ -66,7 +66,7 @@ TEST_P(FailingDisk, ForgetsOldEntriesThatOthersHaveSyncedAndSaysSo) {
 }
 
 TEST_P(FailingDisk, ForgetsNothingThatHasNotBeenAccepted) {
-  log.note_safe(101);
+  log.note_safe({0, 101});
   fail_for(20'000);
   EXPECT_EQ(log.losses(), 0);
   const Range saved = recover();

@@ -101,6 +101,7 @@ TEST_F(LongLog, StartsWithoutOpeningMostSegments) {
 TEST_F(LongLog, FindsItsRetentionLimitWithoutReadingThem) {
   medium->scans = 0;
   DiskLog log(medium, retaining);
+  log.note_safe({0, protocol::kClosedByAll});
   log.trim();
   EXPECT_LT(medium->scans, 50);
   EXPECT_NEAR(static_cast<double>(log.retained_from()), 1000, kPerSegment);
@@ -109,6 +110,7 @@ TEST_F(LongLog, FindsItsRetentionLimitWithoutReadingThem) {
 TEST_F(LongLog, KeepsToItsRetentionLimitHoweverShortItsLives) {
   for (int life = 0; life < 300; ++life) {
     DiskLog log(medium, retaining);
+    log.note_safe({0, protocol::kClosedByAll});
     add_segments(log, 1);
     ASSERT_NEAR(static_cast<double>(medium->segments().size()), 901, 1);
   }
@@ -120,6 +122,7 @@ TEST_F(LongLog, OfAnEarlierReleaseIsCataloguedBitByBitAndDropsNothingEarly) {
   for (int life = 0; life < 16; ++life) {
     medium->scans = 0;
     DiskLog log(medium, retaining);
+    log.note_safe({0, protocol::kClosedByAll});
     add_segments(log, 1);
     EXPECT_LT(medium->scans, 200);
     EXPECT_GE(end_of(log) - log.held_from(0).value_or(Range{}).first, 9000);

@@ -234,6 +234,7 @@ TEST_F(ReadErrors, RetentionKeepsASegmentThatItCannotRead) {
   medium->bad_segment = 4;
   medium->bad = {0, 4000};
   DiskLog log(medium, {.retain_entries = 900, .segment_bytes = 2000});
+  log.note_safe({0, protocol::kClosedByAll});
   grow(log, 1000, 1400);
   ASSERT_GT(log.retained_from(), 0);
   EXPECT_EQ(count_reopened(medium->sound), 1400 - log.retained_from());

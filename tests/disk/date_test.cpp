@@ -16,6 +16,7 @@ std::shared_ptr<Medium> dated_disk(Position entries, LogOptions options) {
   Position next = 0;
   options.clock = [&] { return kPace * static_cast<int>(next); };
   DiskLog log(medium, options);
+  log.note_safe({0, protocol::kClosedByAll});
   for (const Entry entry = Entry::message(1, Buffer(8, 7)); next < entries; ++next) {
     log.write(next, {&entry, 1});
     log.sync();

@@ -206,6 +206,7 @@ TEST(DiskLog, AnOldDiskHoldsAPrefixAndAnEmptyOneNothing) {
 TEST(DiskLog, RetentionDropsOnlyTheLowestPositionsAndIsRemembered) {
   const auto medium = memory_medium();
   DiskLog log(medium, {.retain_entries = 500, .segment_bytes = 2000});
+  log.note_safe({0, protocol::kClosedByAll});
   fill(log, 0, 5000);
   EXPECT_GT(log.retained_from(), 4000);
   EXPECT_LE(log.retained_from(), 4500);

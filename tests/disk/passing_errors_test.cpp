@@ -17,6 +17,7 @@ class Watched {
   // False if the sync fails.
   bool append() {
     log->write(std::exchange(end, end + 10), std::vector(10, Entry::message(1, Buffer(8, 7))));
+    log->note_safe({0, end});
     log->sync();
     return log->finish_sync();
   }

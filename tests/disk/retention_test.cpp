@@ -12,6 +12,7 @@ void write_and_sync(DiskLog& log, Position first, const std::vector<Entry>& entr
   log.write(first, entries);
   log.sync();
   ASSERT_TRUE(log.finish_sync());
+  log.note_safe({first, first + entries.size()});
 }
 
 // Of every ten positions two are views, in which node 1 goes and comes back. Each life writes 500.
@@ -33,24 +34,6 @@ TEST(Retention, CountsNoViews) { expect_kept({.retain_entries = 800, .segment_by
 
 TEST(Retention, AllowsForEachStartOfASender) {
   expect_kept({.retain_entries = 800, .retain_per_start = {3, 4}, .segment_bytes = 2000}, 1980);
-}
-
-// As on an old disk, which has a message that was never accepted.
-TEST(Retention, ALastMessageComesBackFromBehindOneWhosePlaceAllHaveClosed) {
-  for (const bool closes_first : {true, false}) {
-    DiskLog log(memory_medium(), {.retain_entries = 10, .segment_bytes = 200});
-    write_and_sync(log, 0, {Entry::view(1), kMessage, kMessage});
-    if (!closes_first) log.retain_from(3);
-    log.close({protocol::kClosedByAll + 2, protocol::kClosedByAll + 1000});
-    write_and_sync(log, 1000, {Entry::view(1)});
-    log.retain_from(3);
-    EXPECT_NE(log.passes(), 0);
-    write_and_sync(log, 1, {kMessage});
-    for (Position end = 1001; end < 1100; ++end) write_and_sync(log, end, {Entry::message(0, Buffer(8))});
-    Entry entry;
-    EXPECT_EQ(log.latest(1), 1);
-    EXPECT_EQ(log.read(1, {&entry, 1}), 1);
-  }
 }
 
 TEST(Closing, CountsOnceSyncedAndOutlastsSealingAndRestarts) {

@@ -351,7 +351,10 @@ TEST_F(Latest, IsRightWhicheverReadsFailAsThePageIsWritten) {
 
 TEST_F(Latest, IsWholeAndFinalIfRetentionPassesAStreamMeanwhile) {
   meanwhile([&](Seat /*seat*/) {
-    for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(sample);
+    for (const NodeId id : {0, 1, 2}) {
+      node(id).store->retain_from(sample);
+      node(id).store->note_safe({0, sample});
+    }
   });
   const Answer answer = fetch_latest();
   EXPECT_EQ(answer.provisional, std::nullopt);

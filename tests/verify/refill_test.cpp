@@ -64,6 +64,75 @@ TEST_F(Refilling, AMessageIsScarceUntilItIsCopiedOrCouldHaveBeen) {
   EXPECT_THAT(judge().refills.scarce, AllOf(Ge(51ms), Le(54ms)));
 }
 
+// The limit has passed the only message of kAngle.
+class LastMessage : public testing::Test, protected Story {
+ protected:
+  LastMessage() {
+    vehicle().hardware.disk_retention = 1s;
+    for (const NodeId node : {kFcA, kFcB, kFcC}) holdings.push_back({0ns, 0, 0, node, Held::inventory});
+    last = send(kAngle);
+  }
+  void hold(NodeId node, Held kind, Position first = 0, Position end = 0) {
+    holdings.push_back({now, first, end, node, kind});
+  }
+  void replace(NodeId node) {
+    crash(node);
+    faults.back().disk = vehicle::DiskFate::empty;
+    wait(1us);
+    restart(node);
+    hold(node, Held::inventory);
+    view(kAll);
+  }
+  void pass_it() {
+    const Position limit = send(kRate);
+    traffic(2s);
+    for (const NodeId node : {kFcA, kFcB, kFcC}) hold(node, Held::dropped, 0, limit);
+    log.erase(log.begin(), log.find(retained_from = limit));
+    wait(1ms);
+  }
+
+  Position last = 0;
+};
+
+TEST_F(LastMessage, MustComeToANewDiskInTime) {
+  pass_it();
+  replace(kFcA);
+  for (const Held kind : {Held::written, Held::synced}) hold(kFcA, kind, retained_from, next - 1);
+  const record::Holding copy{now, last, last + 1, kFcA, Held::synced};
+  traffic(2s);
+  EXPECT_EQ(judge().refills.whole, 0);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/refill-time"));
+  holdings.push_back(copy);
+  EXPECT_EQ(judge().refills.whole, 1);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(LastMessage, IsNotReplacedByAnEntryThatNoDiskHadWhenTheLimitPassedIt) {
+  const record::Event unaccepted = submit(kAngle);
+  const Position lone = order(unaccepted);
+  wait(2ms);
+  power_cycle();
+  log.erase(lone);
+  for (const NodeId node : {kFcA, kFcB, kFcC}) {
+    hold(node, Held::listed, 0, lone);
+    hold(node, Held::inventory);
+  }
+  pass_it();
+  const auto ask = [&](Position given) {
+    hold(kSun, Held::latest_asked);
+    for (const auto& [stream, position] : {std::pair(kAngle, given), {kRate, next - 1}}) {
+      hold(kSun, Held::latest_given, position, position + 1);
+      holdings.back().sum.plain = stream;
+    }
+    hold(kSun, Held::latest_done);
+    wait(1ms);
+  };
+  ask(last);
+  EXPECT_THAT(breaches(), IsEmpty());
+  ask(lone);
+  EXPECT_THAT(breaches(), ElementsAre("durability/latest-stale"));
+}
+
 TEST_F(Refilling, AComputerThatIsOnlyDownStillHoldsItsCopy) {
   crash(kFcB);
   swap(kFcA);

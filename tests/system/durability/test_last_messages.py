@@ -89,6 +89,7 @@ def test_the_checker_notices_that_no_disk_has_a_last_message(fly, kestrel, histo
     fly("", [])
     lose_setting(history_of, tmp_path / "run")
     assert "the disks lack a stream's last message" in kestrel("check", tmp_path / "run", status=1).stdout
+    assert "the disks lack a stream's last message" in kestrel("log", tmp_path / "run", status=1).stderr
 
 
 @pytest.mark.parametrize("ask_ms", [0, 2, 10, 40])

@@ -45,7 +45,7 @@ std::optional<Atlas::Gap> Atlas::scarcest(const Store& own, Seat self, Range fre
   std::optional<Gap> best;
   int fewest = plan_.seats();
   const Position last = std::min(within.end, kLastPosition);
-  for (Position from = std::max(within.first, own.retained_from()); from < last;) {
+  for (Position from = within.first; from < last;) {
     const Stock stock =
         from >= fresh.first && from < fresh.end ? Stock{true, fresh.end} : stock_from(own, from);
     Gap gap{{from, std::min(stock.end, last)}};

@@ -1,6 +1,6 @@
 #include "protocol/core/copies/copier.hpp"
 
-#include "protocol/core/log/walk.hpp"
+#include "protocol/core/log/closer.hpp"
 
 namespace kestrel::protocol::core {
 namespace {
@@ -54,7 +54,7 @@ void Copier::take_stock(Range range) {
 }
 
 void Copier::on_blank(Seat seat) {
-  if (!standing_.adrift) take_stock({store().retained_from(), kNoPosition});
+  if (!standing_.adrift) take_stock({0, kNoPosition});
   if (seat == flow_.server) flow_.flows = false;
   lengths_.on_blank(seat);
   reporter_.on_blank();
@@ -223,6 +223,9 @@ void Copier::poll_server(Alarm alarm) {
     table_.on_limit(context_.seat, store().retained_from());
     const auto need = table_.next(standing_.present, own(), sender_.busy() ? made_ : Range{});
     if (!need) break;
+    // A disk with a higher limit can take only last messages there.
+    if (const Position limit = table_.limit(standing_.present); need->range.first < limit)
+      raise_limit(store(), limit);
     made_ = sender_.fill(need->range, need->closed ? 0 : need->without,
                          lengths_.bits_for(*need, standing_.grouped != 0));
     if (made_.first < made_.end) continue;
@@ -322,6 +325,7 @@ Position Copier::least_left(Position safe) const {
     const Stock stock = reporter_.stock(gap);
     range = {gap, stock.held ? gap : std::min(stock.end, safe)};
   }
+  range.first = std::max({range.first, table_.limit(standing_.present), store().retained_from()});
   return range.first >= range.end || spans_eras(range) ? 0 : range.end - range.first;
 }
 

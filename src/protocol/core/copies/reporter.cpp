@@ -35,20 +35,19 @@ void Reporter::on_change(bool turns) {
   if (!need_ && !is_roused()) needy_ = 0;
 }
 
-// The disks raise their retention limits at different times, and none lacks what it has dropped. A disk shows
-// that a hole is closed only once it has synced that.
+// A disk shows that a hole is closed only once it has synced that.
 Stock Reporter::stock(Position from) const {
-  const Position limit = store().retained_from();
-  const Stock found = stock_from(store(), std::max(from, limit));
-  if (from < limit) return {true, found.held ? found.end : limit};
-  if (found.held || !store().owes_sync()) return found;
+  const Stock found = stock_from(store(), from);
+  if (found.held || from < store().retained_from() || !store().owes_sync()) return found;
   const Holdings::Outlook outlook = table_.outlook(from, standing_.present);
   return (outlook.holders & own()) != 0 ? Stock{true, outlook.end} : found;
 }
 
 Position Reporter::gap_below(Position position) const {
-  const Position first =
-      std::max(store().held_below(position).value_or(Range{}).end, store().retained_from());
+  Position first = store().held_below(position).value_or(Range{}).end;
+  for (auto covered = store().covered_from(first, false); covered && covered->first < position;
+       covered = store().covered_from(first, false))
+    first = covered->end;
   const Stock found = stock(first);
   return std::min(found.held ? found.end : first, position);
 }
@@ -69,7 +68,7 @@ void Reporter::survey() {
   };
   const SeatSet needy = needy_ | table_.losers() | (standing_.lost ? own() : 0);
   const Position last = std::min({standing_.live_from, table_.end(), kLastPosition});
-  Position from = table_.first(standing_.present);
+  Position from = table_.from();
   for (int pieces = 0; pieces < kMostSurveyed && from < last; ++pieces) {
     const Stock found = stock(from);
     const Holdings::Outlook outlook = table_.outlook(from, standing_.present);

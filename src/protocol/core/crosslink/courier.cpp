@@ -3,91 +3,68 @@
 namespace kestrel::protocol::core {
 
 constexpr int kTriesOnTheLink = 4;
+constexpr Tag kDivertedTag{Kind::ask, static_cast<int>(Errand::replay)};
 
 can::Frame Courier::frame_of(const Ask& ask) const {
   return ask.frame(context_.plan, context_.plan.id(Kind::ask, context_.self));
 }
 
 void Courier::deliver() {
-  for (Trip& trip : trips_) {
-    if (trip.has_news()) deliver(trip);
-  }
-}
-
-void Courier::deliver(Trip& trip) {
-  if (std::exchange(trip.stage, Stage::idle) == Stage::answered) {
-    const Page page(context_.plan, trip.room.first(trip.size));
-    return trip.errand == Errand::replay ? fetcher_.on_page(trip.ask.server, page)
-                                         : heir_.on_page(trip.ask.server, page);
-  }
+  if (!has_news()) return;
+  if (std::exchange(stage_, Stage::idle) == Stage::answered)
+    return fetcher_.on_page(ask_.server, Page(context_.plan, room_.first(size_)));
   rests_until_ = context_.now + timing_.idle_gap;
-  if (open_ask(trip) == trip.ask) transmitter_.want(trip.tag(), frame_of(trip.ask));
+  if (fetcher_.replay_walk().open_ask() == ask_) transmitter_.want(kDivertedTag, frame_of(ask_));
 }
 
 bool Courier::divert(SeatSet heard) {
-  bool has_asked = false;
-  for (Trip& trip : trips_) has_asked |= divert(trip, heard);
-  return has_asked;
-}
-
-bool Courier::divert(Trip& trip, SeatSet heard) {
-  if (!transmitter_.has_yet_to_load(trip.tag())) return false;
-  const std::optional<Ask> ask = open_ask(trip);
+  if (!transmitter_.has_yet_to_load(kDivertedTag)) return false;
+  const std::optional<Ask> ask = fetcher_.replay_walk().open_ask();
   if (!ask || (heard & seat_bit(ask->server)) == 0 || context_.now < rests_until_) return false;
-  transmitter_.cancel(trip.tag());
+  transmitter_.cancel(kDivertedTag);
   // On a slow link the asker may lose patience first, which must not renew the tries. Any disk's entries
   // will do.
-  if (trip.stage == Stage::asking && trip.ask.query == ask->query && trip.ask.from == ask->from &&
-      (ask->query == Query::entries || ask->query == Query::chosen || trip.ask.server == ask->server))
+  if (stage_ == Stage::asking && ask_.query == ask->query && ask_.from == ask->from &&
+      (ask->query == Query::entries || ask->query == Query::chosen || ask_.server == ask->server))
     return false;
-  trip.ask = *ask;
-  trip.serial = serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);
-  trip.stage = Stage::asking;
-  trip.tries = 0;
-  trip.asks_at = context_.now;
+  ask_ = *ask;
+  serial_ = low_bits(hash(context_.ports.entropy, serial_), kPositionBits);
+  stage_ = Stage::asking;
+  tries_ = 0;
+  asks_at_ = context_.now;
   return true;
 }
 
-// The body is an ask's frame without its code. So `chosen` reads as `entries`, and `last` as `own`, which
-// never goes over the link.
+// The body is an ask's frame without its code, so `chosen` reads as `entries`.
 void Courier::on_ask(const DatagramHead& head, ByteSpan body) {
-  Ask ask = Ask::read({.dlc = 8, .data = can::first_eight(body)});
-  if (ask.query == Query::own) ask.query = Query::last;
-  if (head.server != context_.seat ||
-      (ask.query != Query::entries && ask.query != Query::latest && ask.query != Query::last))
-    return;
+  const Ask ask = Ask::read({.dlc = 8, .data = can::first_eight(body)});
+  if (head.server != context_.seat || (ask.query != Query::entries && ask.query != Query::latest)) return;
   const Plan& plan = context_.plan;
-  const Lister keeper{{.heritage = heir_.heritage(kAllSeats)}};
   port_.send({.body = DatagramHead::Body::page, .sender = context_.seat, .wanted = head.wanted},
-             write_page(plan, *context_.ports.store, keeper, plan.computers[head.sender], ask, port_.room()));
+             write_page(plan, *context_.ports.store, {}, plan.computers[head.sender], ask, port_.room()));
 }
 
 void Courier::on_page(const DatagramHead& head, ByteSpan body) {
-  for (Trip& trip : trips_) {
-    if (trip.stage != Stage::asking || head.sender != trip.ask.server || head.wanted.first != trip.serial)
-      continue;
-    trip.size = body.size();
-    std::ranges::copy(body, trip.room.begin());
-    trip.stage = Stage::answered;
-  }
+  if (stage_ != Stage::asking || head.sender != ask_.server || head.wanted.first != serial_) return;
+  size_ = body.size();
+  std::ranges::copy(body, room_.begin());
+  stage_ = Stage::answered;
 }
 
-Nanos Courier::poll(Trip& trip) {
-  if (trip.stage != Stage::asking) return kNever;
-  if (context_.now < trip.asks_at) return trip.asks_at;
-  if (trip.tries++ == kTriesOnTheLink) {
-    trip.stage = Stage::failed;
+Nanos Courier::poll() {
+  if (stage_ != Stage::asking) return kNever;
+  if (context_.now < asks_at_) return asks_at_;
+  if (tries_++ == kTriesOnTheLink) {
+    stage_ = Stage::failed;
     return kNever;
   }
-  const can::Bytes body = frame_of(trip.ask).data;
+  const can::Bytes body = frame_of(ask_).data;
   std::ranges::copy(body, port_.room().begin());
-  port_.send({.body = DatagramHead::Body::ask,
-              .sender = context_.seat,
-              .server = trip.ask.server,
-              .wanted = {trip.serial}},
-             body.size());
+  port_.send(
+      {.body = DatagramHead::Body::ask, .sender = context_.seat, .server = ask_.server, .wanted = {serial_}},
+      body.size());
   // A refill's chunks may be ahead of its page.
-  return trip.asks_at = context_.now + timing_.answer + trip.tries * context_.plan.seats() * timing_.chunk;
+  return asks_at_ = context_.now + timing_.answer + tries_ * context_.plan.seats() * timing_.chunk;
 }
 
 }  // namespace kestrel::protocol::core

@@ -41,7 +41,10 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
   atlas_.on_map(seat, {context_.plan, map});
   for (const Range& range : atlas_.held_by(seat)) alarmed_ |= archivist_.refiller.on_gained(seat, range);
   if (seat == context_.seat) return;
-  take_over_limit(*context_.ports.store, atlas_.retained_from(seat));
+  // A disk with a higher limit can take only last messages there.
+  const Position limit = atlas_.retained_from(seat);
+  const bool must_follow = head.server == context_.seat && head.wanted.first < limit;
+  (must_follow ? raise_limit : take_over_limit)(*context_.ports.store, limit);
   owes_map_ |= head.first;
   puller_.on_map(seat, head.first);
   if (head.first || head.server != kNoSeat) supplier_.on_want(seat, head.server, head.wanted);

@@ -19,14 +19,14 @@ class LinkedComputer : public Computer, public LinkEnd, ComputerDuties::Link {
       : Computer(plan, self, ports, arena),
         port_(plan, arena),
         atlas_(plan, arena),
-        courier_(context_, timing_, port_, follower_.transmitter, member_.fetcher, archivist_.heir, arena) {
+        courier_(context_, timing_, port_, follower_.transmitter, member_.fetcher, arena) {
     duties_.attach(*this);
   }
 
   void connect(CrossLink& link, std::int64_t bits_a_second) final;
   void on_datagram(Nanos now, ByteSpan datagram) final;
   void on_link_timer(Nanos now) final;
-  void on_synced(Nanos now, bool ok) final;
+  void on_synced(Nanos now, bool ok) override;
   Sleep act(Nanos now, bool callbacks) override;
 
  protected:

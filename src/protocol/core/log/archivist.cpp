@@ -8,7 +8,6 @@ Archivist::Archivist(Follower& node, Member& member, const Vote& vote, const Fou
       mender(node.context, node.frontier, node.transmitter),
       scribe(node.context, node.chain, node.membership, node.frontier, journal, mender),
       refiller(node.context, node.frontier, node.transmitter, servers.refill(), arena),
-      heir(node.context, node.transmitter, journal),
       node_(node),
       member_(member),
       vote_(vote),
@@ -19,7 +18,6 @@ Archivist::Archivist(Follower& node, Member& member, const Vote& vote, const Fou
 void Archivist::on_synced(bool ok) {
   journal.on_synced(ok, confirmed_end());
   refiller.on_synced(ok);
-  heir.look();
 }
 
 void Archivist::note_kin(Decoded what, const can::Event& event) {
@@ -63,7 +61,6 @@ void Archivist::on_ask(Decoded what, const can::Event& event) {
 
 [[gnu::noinline]] void Archivist::on_page(Seat seat, ByteSpan bytes) {
   const Page page(context_.plan, bytes);
-  heir.on_page(seat, page);
   if (page.query == Query::holdings) {
     Listing listing;
     Page(page).read(listing, {});
@@ -108,7 +105,6 @@ void Archivist::on_ask(Decoded what, const can::Event& event) {
     case Kind::reply:
       if (what.kind == Kind::pressing_reply) mender.on_part(what.owner, event.at);
       refiller.on_part(what, event.frame);
-      heir.on_part(what.owner, event.at);
       if (event.kind == can::EventKind::sent) servers.on_sent(what.kind, event.frame, lister());
       return;
     case Kind::refill:
@@ -146,7 +142,6 @@ void Archivist::on_log() {
   journal.hear_of(node_.machine.era());
   refiller.start_over({node_.disk_seats(), node_.machine.position()});
   closer_.start_over();
-  heir.on_new_log();
   scribe.on_new_log();
   scribe.hold_from(node_.machine.position());
 }
@@ -193,7 +188,7 @@ Nanos Archivist::copies_until() const {
 Lister Archivist::lister() const {
   const Position live_from =
       scribe.withholds() ? std::max(node_.frontier.safe(), node_.frontier.first()) : node_.chain.given();
-  return {{node_.trusted() ? node_.machine.era() : 0, journal.failing(), heir.heritage(refiller.present())},
+  return {{node_.trusted() ? node_.machine.era() : 0, journal.failing(), refiller.heritage()},
           refiller.lost(),
           node_.trusted() ? live_from : kNoPosition,
           refiller.fresh(),
@@ -230,8 +225,6 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
   node_.transmitter.keep_mailbox(!lends_mailbox());
   if (copies && hushed) timers.add(copies_until());
   timers.add(context_.now < refiller.idle_until() ? refiller.idle_until() : refiller.poll(group(), copies));
-  if (heir.has_work() && copies) [[unlikely]]
-    timers.add(heir.poll(refiller.present(), !refiller.lacks()));
   if (member_.fetcher.fetching() && node_.trusted()) [[unlikely]]
     timers.add(own_reader_.poll([this] { return lister(); }));
   if (refiller.finds_other_closings()) closer_.compare(group().seats);
@@ -253,7 +246,8 @@ Shortfall Archivist::shortfall() const {
   // One that is back from a cut takes itself for a member until its log has failed to move on.
   const bool current = node_.is_member() && node_.stall.moved_at() >= node_.quorum.since();
   Shortfall told = current ? refiller.shortfall() : at_least_one({0, refiller.least_left()});
-  if (context_.ports.store->may_hold_less() || heir.lacks(refiller.present())) told = at_least_one(told);
+  if (context_.ports.store->may_hold_less() || refiller.heritage() == Heritage::coming)
+    told = at_least_one(told);
   if (journal.some_disk_fails()) told.to_refill = at_least_one(told).to_refill;
   // No census can be taken without a majority.
   if (node_.quorum.lost(context_.now) && context_.plan.crashes > 0)

@@ -5,7 +5,6 @@
 #include "protocol/core/group/growth.hpp"
 #include "protocol/core/group/vote.hpp"
 #include "protocol/core/log/closer.hpp"
-#include "protocol/core/log/heir.hpp"
 #include "protocol/core/log/own_reader.hpp"
 #include "protocol/core/log/page_server.hpp"
 #include "protocol/core/log/scribe.hpp"
@@ -74,7 +73,6 @@ class Archivist {
   Mender mender;
   Scribe scribe;
   Refiller refiller;
-  Heir heir;
 
  private:
   void note_kin(Decoded what, const can::Event& event);

@@ -47,10 +47,12 @@ Gauge::Count Gauge::count(bool by_syncs) const {
   found.reach = table_.each(seats, end_, [&](const Stretch& stretch) {
     const Range range = stretch.range;
     if (stretch.holders == 0) {
-      found.unclosed |= all && range.first < frontier_.first();
+      found.unclosed |= all && (stretch.forgotten || range.first < frontier_.first());
       if (all || range.first >= safe_) return;
-      if (range.first == hole.end && range.end <= frontier_.first()) hole.end = range.end;
+      if (!stretch.forgotten && range.first == hole.end && range.end <= frontier_.first())
+        hole.end = range.end;
       found.may_lack = true;
+      if (stretch.forgotten) return;
       const Position first = std::max(range.first, frontier_.first());
       found.shortfall.short_of_copies += std::max(std::min(range.end, safe_), first) - first;
       return;
@@ -65,8 +67,10 @@ Gauge::Count Gauge::count(bool by_syncs) const {
     const bool lacked = stretch.holders != seats || overdue || (unsynced & stretch.failing) != 0;
     if (!scarce && !lacked) return;
     // Only a holder can count those, and `status` shows the highest figure.
-    const Position size = spans_eras(range) ? std::max<Position>(entries_in(*context_.ports.store, range), 1)
-                                            : range.end - range.first;
+    const Position size = stretch.forgotten ? 1
+                          : spans_eras(range)
+                              ? std::max<Position>(entries_in(*context_.ports.store, range), 1)
+                              : range.end - range.first;
     found.shortfall.short_of_copies += scarce ? size : 0;
     found.shortfall.to_refill += lacked ? size : 0;
   });

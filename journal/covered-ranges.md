@@ -1,0 +1,54 @@
+# Covered ranges: one way to copy last messages
+
+## The problem
+
+Testers lost accepted last messages in eight ways at 0.8.0. All had one of two causes.
+
+- A disk took a retention limit over at once, and a second mechanism, the Heir, then fetched what that stood for. It had none of the refill's order, budget, broadcast or choice of medium.
+- A stream's last message was whatever had its highest position on a disk, even if that was never accepted.
+
+**The invariant:** a limit is below the frontier, and a disk stands for a range below its limit only if it has synced every last message there. It then *covers* that range.
+
+## The options
+
+These were weighed by reading, and by following fault stories through each. Only the last was built.
+
+| option | why it was or was not chosen |
+| --- | --- |
+| Give the Heir chunks, a budget and a comparison of media. | It would be a second refill. |
+| The limit itself is the progress, as with Raft's snapshot: each chunk raises it. | Chunks are broadcast, and come scarcest first. A second new disk could keep none that it overhears, and one missed chunk would cost all that follow. A limit must also pass a hole that cannot be closed while a computer is dead. And a disk that is cut or damaged would still claim all below its limit. Stores without a manifest get this rule. |
+| A digest of the last messages in each list. | A difference does not say who lacks what, and a union brings an old disk's unaccepted entry back. |
+| Keep closed holes for ever, and send them with the last messages. | It voids the old disk's entry, but each restart would add about 15 bytes to every later refill. |
+| **Ranges that are covered, in a manifest on the disk.** | Chosen. Lists and reports show them as held, so the table, the copier, the link and the gauge need no notion of last messages. |
+
+A limit is still taken over from a list. It is then only a number, which says what may be dropped.
+
+## The rules that it needed
+
+| story | rule |
+| --- | --- |
+| An old disk returns with an entry whose closing all others have dropped. It holds that position, so nobody would send it. | A limit covers only entries that the disk knows to be safe. The rest it asks for again, and the answer replaces them. |
+| After a power cycle no disk knows what is safe, so none could trim for a blank one. | The manifest has the safe ranges too, and is written again each second. A round of lists tells the rest, and the disks then trim again. |
+| A list calls a closed hole synced, so a round would call the old disk's entry safe. | Only disks that agree on their closings count. If a safe entry is closed all the same, the disk gives up all that it covers. |
+| A busy stream's highest message is never safe yet, so its last one below the limit would be kept and sent. | The disk remembers each stream's highest as of two earlier moments. |
+| Nobody covers a range: all disks are of 0.8.0, or only one has an era's end. | Each claims the entries that it has there, which are copied as usual. When no list tells of unclaimed ones, all cover the rest. |
+| A manifest of 1,500 positions is 15 kB, and changes with each chunk. | It waits until as many other bytes are written, unless the disk is whole. It may name entries that are not synced yet, since opening checks each. |
+
+In a sparse chunk each entry tells how many positions it skips, in 1 bit or about 6 + log2. With an absolute position, as in other pages, a setting of 8 bytes would take about 130 bits in place of 88.
+
+## Results
+
+| last messages lost, by the testers' inputs | 0.8.0 | now |
+| --- | --- | --- |
+| 600 tables, swaps at 1.25 times the ideal refill | 38 | 0 |
+| 200 tables beside 12 readers | 139 | 0 |
+| 1,500 tables beside a link of 0.6 Mbit/s | 860 | 0 |
+| 200 settings beside a link of 0.2 Mbit/s | 72 | 0 |
+
+## What it costs
+
+- A new kind of block, of about 70 bytes and 10 for each last message, once a second. A long one comes more seldom. Earlier releases step over it. Runs without a limit write none.
+- A seal reads the entries that the limit passes, unless a whole file's summary will do.
+- Beside a dead computer, the hole after each era stays uncovered, so lists grow with the restarts as they do without a limit. The limit used to hide those holes.
+- The first start on disks of 0.8.0 takes some rounds of lists, about one for every 25 last messages, and `fetch_latest` waits for them.
+- If every copy of a last message is destroyed, the disks end by covering its place without it, as before.
