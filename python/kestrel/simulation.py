@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -10,6 +11,7 @@ import sys
 import sysconfig
 import tempfile
 import time
+import tomllib
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -21,7 +23,7 @@ from kestrel import _core
 from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
-Value = str | bytes | int | float | bool | Sequence[str] | Mapping[str, str | float]
+Value = str | bytes | bytearray | int | float | bool | Sequence[str] | Mapping[str, str | float]
 
 INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
 LONGEST_NS = 10**17  # of a run
@@ -43,8 +45,10 @@ class ProgramFailed(AssertionError):
 def _as_toml(value: Value) -> str:
     if isinstance(value, Mapping):
         return "{" + ", ".join(f"{_as_toml(key)} = {_as_toml(inner)}" for key, inner in value.items()) + "}"
-    if isinstance(value, bytes):
+    if isinstance(value, (bytes, bytearray, memoryview)):
         return f'"{value.hex()}"'
+    if isinstance(value, float) and not math.isfinite(value):
+        return str(float(value))
     if isinstance(value, int) and value >= 2**63:  # past TOML's integers
         return f'"{value}"'
     return json.dumps(value, ensure_ascii=False)
@@ -133,6 +137,12 @@ def _require_programs(run: Run) -> None:
         raise KestrelError(f"a program was not judged:\n{run.output.strip()}")
 
 
+@dataclass(frozen=True)
+class _Wait:
+    node: str | None
+    line: Line  # the last of its stream that it looked at
+
+
 class Simulation:
     """A running vehicle. Leaving its `with` block stops it.
 
@@ -164,6 +174,9 @@ class Simulation:
         self._held = held
         self._time_us: int | None = None  # once it is known to be held
         self._unseen: deque[Line] = deque()  # delivered between the last wait's message and the stop
+        self._last_wait: _Wait | None = None  # unless a step() or send() has followed
+        self._looks_from_us = 0
+        self._vehicle = Path(vehicle).absolute()
         self._scratch = tempfile.TemporaryDirectory(prefix="kestrel-")
         self._output = Path(self._scratch.name, "output")
         if faults:
@@ -229,10 +242,9 @@ class Simulation:
         if " had no effect: " in answer:
             print(f"kestrel: {answer}", end="", file=sys.stderr)
 
-    def send(self, stream: str, data: bytes | Mapping[str, str | float] = b"") -> None:
+    def send(self, stream: str, data: bytes | bytearray | Mapping[str, str | float] = b"") -> None:
         """Makes the stream's sender submit a message now, given as its bytes or by its signals."""
-        self._hold()
-        self._unseen.clear()
+        self._look_from_now()
         self.inject(
             Fault("send", stream=stream, **{"signals" if isinstance(data, Mapping) else "data": data})
         )
@@ -241,7 +253,7 @@ class Simulation:
         """Lets that much vehicle time pass, and returns the vehicle time in seconds."""
         self._hold()
         self._step(round(seconds * 1e9))
-        return self._hold() / 1e6
+        return self._look_from_now() / 1e6
 
     def wait_for(
         self,
@@ -259,17 +271,42 @@ class Simulation:
         """
         end_us = self._hold() + round(within_s * 1e6)
         last = None
+        after = self._last_wait.line["pos"] if self._last_wait else -1
+        if self._last_wait and self._last_wait.node != node:
+            self._unseen = self._delivered_beside(self._last_wait.line, node)
         while True:
             while self._unseen:
                 line = self._unseen.popleft()
-                if line["stream"] == stream:
+                if line["stream"] == stream and line["pos"] > after:
+                    self._last_wait = _Wait(node, line)
                     if test(line):
                         return line
                     last = line
             if not self._held or self._hold() >= end_us:
                 when = f"by {end_us / 1e6} s" if self._held else "before the run ended"
+                self._look_from_now()
                 raise TimeoutError(f"no such message of {stream} came {when}; the last was {last}")
             self._step(1000 * end_us, False, stream, node or "")
+
+    def _look_from_now(self) -> int:
+        self._looks_from_us = self._hold()
+        self._unseen.clear()
+        self._last_wait = None
+        return self._looks_from_us
+
+    def _delivered_beside(self, line: Line, node: str | None) -> deque[Line]:
+        """What that node, or the first computer, has delivered since about then. No member is a second ahead."""
+        if node is None:
+            nodes = tomllib.loads(self._vehicle.read_text(encoding="utf-8-sig"))["node"]
+            names = [one["name"] for one in nodes if one.get("role") == "computer"]
+        else:
+            names = [node]
+        from_ms = max(self._looks_from_us + 1, line["t"] - 1_000_000) / 1000
+        lines = map(json.loads, _lines("history", self.folder, "--event=deliver", f"--from-ms={from_ms:.3f}"))
+        first: dict[int, Line] = {}
+        for one in sorted((one for one in lines if one["node"] in names), key=lambda one: one["t"]):
+            first.setdefault(one["pos"], one)
+        return deque(first[position] for position in sorted(first))
 
     def _hold(self) -> int:
         """Returns the vehicle time in microseconds."""

@@ -243,3 +243,32 @@ def test_a_held_test_repeats_exactly_and_misses_no_message(kestrel, environment,
     )
     run_pytest(example, environment)
     kestrel("diff", *sorted(example.glob("base/test_twice_*0/run-1")))
+
+
+def test_a_wait_gives_only_what_its_own_node_has_delivered(environment, example, tmp_path):
+    vehicle = write_vehicle(tmp_path)
+    float_signal = '{name = "count", start_bit = 16, bits = 64, type = "float"}'
+    vehicle.write_text(
+        vehicle.read_text().replace('{name = "count", start_bit = 16, bits = 64}', float_signal)
+    )
+    (example / "test_more.py").write_text(
+        textwrap.dedent(
+            f"""
+            import pytest, kestrel
+            def test_nodes(start_vehicle):
+                sim = start_vehicle({str(vehicle)!r}, held=True, duration_s=2)
+                sim.inject(kestrel.Fault("crash", node="c"))
+                for first, second in (None, "radio"), ("radio", None), ("a", "b"), ("a", "c"):
+                    sim.step(0.1)
+                    sim.send("order", dict(count=float("inf")))
+                    sim.send("ping", bytearray())
+                    ping = sim.wait_for("ping", node=first)
+                    if second != "c":
+                        order = sim.wait_for("order", node=second)
+                        assert order["node"] in (second or "ab") and abs(order["t"] - ping["t"]) < 100
+                with pytest.raises(TimeoutError):
+                    sim.wait_for("order", node="c", within_s=0.1)
+            """
+        )
+    )
+    run_pytest(example, environment)
