@@ -119,6 +119,31 @@ In seed 1001808 both replicas with a disk had a new one, so each deferred to the
 
 Two other leads were no such stall. In the outside check's seeds 25100070 and 25000014 a fetch and a rebuild never end, on buses that are 96 to 98% busy. We take them for the known issue `fetch-without-spare-time`, and have not traced them frame by frame.
 
+## The rebuild as one read
+
+After 0.8.0, model testers found [three rebuilds](bugs/recovery/rebuild-never-ends-or-follows-the-whole-log.md) that never ended or grew with the log. All came from the rebuilder's being a second replayer, with its own reading of the disk, near and far windows, and rules for when to look and when to defer.
+Each could have had one more rule. We tried to do without all of those first, and kept that.
+
+| was | is |
+| --- | --- |
+| It trusted its own disk's receipts, and fetched every stream's last message now and then. | It asks once for the last messages of the state's own streams. Those have consecutive numbers, so no frame changed. It asks again only if it is blocked, or meets a newer receipt. |
+| It gathered a backlog of inputs, and learnt at the replay's end which it could apply. | The replayer notes a miss before it gives the next entry, so each is applied as it comes. |
+| It read past a newer checkpoint. | It begins again from that, and so keeps its doubt. |
+| A replica with a new disk, or none, deferred for 2 s. | None defers. |
+| A blocked rebuild gave the fetch away. | Each try pauses the program's replay, which then gets as long as the try took. |
+
+We feared that the further survey, and replicas that no longer defer, would bring back the 7.5 s above. They did not. These are Kestrel-9's medians and slowest times, in seconds:
+
+| | runs | a power cycle | that, and a replica's disk lost |
+| --- | --- | --- | --- |
+| before | 20 | 0.52, 0.55 | 1.31, 1.68 |
+| after | 60 | 0.54, 0.60 | 1.67, 1.71 |
+| before, with two more replicas that have no disk | 12 | 0.52, 0.59 | 1.30, 1.68 |
+| after, with those | 12 | 0.56, 0.62 | 1.68, 1.72 |
+
+A lone replica of 64 bytes with a new disk took 0.4 s after 4 s of log, 3.0 s after 40 and over 13 s after 160. It now takes 0.8, 0.6 and 1.0 s after 40, 160 and 640 s.
+One of 4,000 bytes takes 3 to 5 s at any of those ages, since it fetches in the twentieth of the bus that the refill leaves. The oracle found no wrong, missing or late state in 300 seeds, with 888 rebuilds.
+
 ## The examples
 
 `examples/closed_loop` and `examples/tern` kept their state by hand, and their pages hunt bugs that were planted in that code. Tern's computer went from 192 lines to 131 with its state.

@@ -30,16 +30,6 @@ class Backlog {
     std::ranges::copy(bytes, room_.data() + used_ + kBytesEach);
     used_ += kBytesEach + bytes.size();
   }
-  // Forgets those from that position on.
-  void cut(Position end) {
-    if (full_at_ < end) return;
-    full_at_ = kNowhere;
-    std::size_t kept = 0;
-    for_each([&](Position position, const Entry& input) {
-      kept += position < end ? kBytesEach + input.bytes().size() : 0;
-    });
-    used_ = kept;
-  }
   void for_each(auto visit) const {
     for (std::size_t at = 0; at < used_;) {
       Head head;

@@ -68,13 +68,11 @@ class Replica {
   void send_mark(Mark mark, Nanos earliest = kLongAgo);
   void send_part();
   [[nodiscard]] Rebuilder::Outlook outlook() const;
-  [[nodiscard]] std::optional<Fetch> wish() const { return rebuilds_ ? rebuilder_.wish() : std::nullopt; }
+  [[nodiscard]] bool has_wish() const { return rebuilds_ && rebuilder_.has_wish(); }
   [[nodiscard]] bool is_awaited() const { return (state_.replicas & members_ & ~holders_) != 0; }
   [[nodiscard]] bool may_rebuild() const { return !has_state_ && author_ == 0 && (holders_ & ~me_) == 0; }
   // A long one of the program's would hold that up.
-  [[nodiscard]] bool reserves_fetch() const {
-    return may_rebuild() && !rebuilder_.is_stuck() && !rebuilder_.is_deferring();
-  }
+  [[nodiscard]] bool reserves_fetch() const { return may_rebuild() && !rebuilder_.is_resting(); }
 
   const vehicle::State& state_;
   Keeper keeper_;
@@ -252,15 +250,7 @@ inline void Replica::on_refuse(StreamId stream) {
 }
 
 inline Rebuilder::Outlook Replica::outlook() const {
-  constexpr int kRejoinsToDefer = 10;
-  const bool another_has_disk = (state_.replicas & computers_ & members_ & ~me_) != 0;
-  return {
-      host_->own_time(),
-      end_,
-      held_from_,
-      members_ != 0 && elders_ == 0,
-      (computers_ & ~members_) == 0,
-      another_has_disk ? joined_at_ + kRejoinsToDefer * keeper_.vehicle().hardware.rejoin_time() : kLongAgo};
+  return {host_->own_time(), end_, held_from_, members_ != 0 && elders_ == 0, (computers_ & ~members_) == 0};
 }
 
 inline Nanos Replica::work() {
@@ -296,7 +286,7 @@ inline void Replica::doubt_the_silent() {
   if (backlog_.overflowed()) hold_from(end_);
 }
 
-// The eldest has seen all the others join, and so knows that none is in step. Another may have a better disk.
+// The eldest has seen all the others join, and so knows that none is in step.
 inline void Replica::rebuild() {
   const Rebuilder::Outlook seen = outlook();
   if (!seen.is_eldest && seen.now < joined_at_ + silence_) {

@@ -126,7 +126,7 @@ inline bool Replicas::fetch_for_program(const PausableFetch& fetch) {
 
 inline void Replicas::on_fetched(Position position, const Entry& entry) {
   if (fetcher_ != nullptr) {
-    fetcher_->rebuilder_.on_fetched(position, entry);
+    fetcher_->rebuilder_.on_fetched(position, entry, host().unbroken_end());
     if (fetcher_->rebuilder_.has_enough()) host().call_off_replay();
     return;
   }
@@ -156,9 +156,7 @@ inline void Replicas::settle() {
   if (fetcher_ != nullptr && fetcher_->rebuilder_.has_enough()) host().call_off_replay();
   for (std::size_t tried = 0; !is_over_ && fetcher_ == nullptr && tried < replicas_.size(); ++tried) {
     Replica* const replica = replicas_[++turn_ % replicas_.size()];
-    const std::optional<Fetch> wish = replica->wish();
-    if (wish && wish->begin(host(), replica->rebuilder_.streams()))
-      (fetcher_ = replica)->rebuilder_.on_asked();
+    if (replica->has_wish() && replica->rebuilder_.ask(host())) fetcher_ = replica;
   }
   if (!program_ || fetcher_ != nullptr) return;
   if (is_fetch_reserved()) return program_->pause(host());

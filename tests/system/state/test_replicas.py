@@ -208,7 +208,7 @@ def test_retention_goes_on_though_no_membership_has_a_second_checkpoint(kestrel,
     ],
     ids=["between checkpoints", "during one"],
 )
-@pytest.mark.parametrize("replicas", [["c0", "radio", "unit"]])
+@pytest.mark.parametrize("replicas", [["c0", "radio", "unit"], ["c0", "unit"]])
 def test_a_leaver_that_must_stay_holds_up_no_checkpoint(
     simulate, history_of, vehicle, tmp_path, faults, replicas
 ):
@@ -216,3 +216,23 @@ def test_a_leaver_that_must_stay_holds_up_no_checkpoint(
     state = state_of(simulate(path, write_scenario(tmp_path, 8, *faults)))
     assert history_of(tmp_path / "run", "--event", "refuse", "--node", "c0")
     assert state["in_step"] == replicas and state["checkpoints"] >= 6
+
+
+def test_the_only_replica_does_not_follow_its_new_disks_refill_through_the_log(simulate, vehicle, tmp_path):
+    def rebuild_us(at_ms):
+        path = vehicle(replicas=["c0"], bytes=64)
+        cycle = fault("power_cycle", at_ms, for_ms=50, disk="empty", nodes=["c0"])
+        summary = simulate(path, write_scenario(tmp_path, at_ms / 1000 + 4, cycle))
+        return state_of(summary)["slowest_rebuild_us"]
+
+    assert 0 < rebuild_us(40_700) < rebuild_us(4_700) + 1e6
+
+
+def test_a_replica_without_a_disk_fetches_no_other_streams_last_messages(simulate, vehicle, tmp_path):
+    others = [stream(f"slow-{n}", COMPUTERS[n % 3], 10_000, "slow", bytes=256) for n in range(240)]
+    path = vehicle(replicas=["unit"], inputs=["other"], streams=others, bytes=64, **{"class": "control"})
+    path.write_text(path.read_text().replace("slow = 200", "slow = 1000"))
+    state = state_of(
+        simulate(path, write_scenario(tmp_path, 14, crash("unit", 10_900, restart_after_ms=100)))
+    )
+    assert state["in_step"] == ["unit"] and state["slowest_rebuild_us"] < 1e6

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from c_programs import compile_c, flags_for
 from runs import json_lines, summary_of
+from sketches import stream, tables
 
 
 def blocks(root, language):
@@ -173,8 +174,7 @@ def test_a_replay_that_is_under_way_gives_way_to_a_rebuild_and_then_goes_on(kest
     )
 
 
-def test_a_program_can_fetch_while_its_replica_leaves_the_rebuild_to_another(example, fly):
-    """That one waits for a computer that is gone."""
+def test_a_program_can_fetch_while_its_replica_waits_for_a_computer_that_is_gone(example, fly):
     edit(example / "vehicle.toml", '"fc-c"]', '"fc-c", "panel"]')
     with (example / "vehicle.toml").open("a") as file:
         file.write('\n[[node]]\nname = "panel"\nprogram = ["./totals.py"]\n')
@@ -188,6 +188,28 @@ def test_a_program_can_fetch_while_its_replica_leaves_the_rebuild_to_another(exa
         "    def on_fetch_done(self):\n        print('fetched')\n\n    def on_in_step",
     )
     assert fly()["states"][0]["in_step"] == []
+    assert "life 2 out: fetched" in (example / "run/logs/panel.log").read_text()
+
+
+def test_a_programs_replay_does_not_outlast_its_replicas_patience(example, fly):
+    edit(example / "vehicle.toml", "disk_retention_s = 5", "")
+    edit(example / "vehicle.toml", '["fc-a", "fc-b", "fc-c"]', '["panel"]\npatience_ms = 1000')
+    edit(example / "vehicle.toml", 'program = ["./totals.py"]', "")
+    with (example / "vehicle.toml").open("a") as file:
+        file.write('\n[[node]]\nname = "panel"\nprogram = ["./totals.py"]\n')
+        file.write(tables("stream", [stream("radio.data", "radio", 0.5)]))
+    (example / "faults.toml").write_text(
+        'duration_s = 24\nfault = [{kind = "power_cycle", at_ms = 12100, for_ms = 50}, '
+        '{kind = "crash", node = "fc-c", at_ms = 12150.5}]'
+    )
+    alone = fly()["states"][0]["slowest_rebuild_us"]
+    edit(
+        example / "totals.py",
+        "    def on_in_step",
+        "    def on_view(self, view):\n        self.node.replay(0, view.position)\n\n"
+        "    def on_fetch_done(self):\n        print('fetched')\n\n    def on_in_step",
+    )
+    assert 0 < fly()["states"][0]["slowest_rebuild_us"] < alone + 5e5
     assert "life 2 out: fetched" in (example / "run/logs/panel.log").read_text()
 
 
