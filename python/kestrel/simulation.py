@@ -295,7 +295,7 @@ class Simulation:
         return self._looks_from_us
 
     def _delivered_beside(self, line: Line, node: str | None) -> deque[Line]:
-        """What that node, or the first computer, has delivered since about then. No member is a second ahead."""
+        """What that node, or the first computer, has delivered since then. No member is a second ahead."""
         if node is None:
             nodes = tomllib.loads(self._vehicle.read_text(encoding="utf-8-sig"))["node"]
             names = [one["name"] for one in nodes if one.get("role") == "computer"]
