@@ -138,8 +138,13 @@ class CheckCommand final : public Command {
   }
 
   [[nodiscard]] int check_flatsat(const record::RunInfo& info) const {
-    const verify::RecoveredLog log =
-        verify::disk_log(flatsat::own_disks(directory_), {.threads = link::allowed_cores().size()});
+    verify::RecoveredLog log;
+    if (flatsat::lacks_disks(directory_, info.vehicle)) {
+      fmt::print(stderr, "kestrel: {} lacks the computers' disks; copy the other machines' folders into it\n",
+                 directory_.string());
+    } else {
+      log = verify::disk_log(flatsat::own_disks(directory_), {.threads = link::allowed_cores().size()});
+    }
     verify::Checker checker(info, log.retained_from);
     const auto failures = flatsat::replay(directory_, info.vehicle, checker);
     verify::Verdict verdict = checker.finish(log);

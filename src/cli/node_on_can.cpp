@@ -55,7 +55,7 @@ bool is_from_outside(int signal) { return signal == SIGKILL || signal == SIGTERM
 
 }  // namespace
 
-int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehicle) {
+int run_on_can(flatsat::Placement placement, const vehicle::Vehicle& vehicle) {
   const std::optional<NodeId> self = vehicle.find_node(placement.node);
   const std::vector<std::string> words = self ? vehicle.nodes[*self].program : std::vector<std::string>();
   sim::require_program(placement.node, words);

@@ -6,6 +6,6 @@
 namespace kestrel::cli {
 
 // Runs one life of the node, with its program or else with generated traffic. Returns the exit status.
-int run_on_can(const flatsat::Placement& placement, const vehicle::Vehicle& vehicle);
+int run_on_can(flatsat::Placement placement, const vehicle::Vehicle& vehicle);
 
 }  // namespace kestrel::cli

@@ -6,8 +6,10 @@
 #include <fstream>
 
 #include "flatsat/mapped.hpp"
+#include "flatsat/own_disk.hpp"
 #include "os/retry.hpp"
 #include "record/chunk_file.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -58,8 +60,18 @@ vehicle::Vehicle vehicle_of(const fs::path& folder) {
   return first;
 }
 
+bool lacks_disks(const fs::path& folder, const vehicle::Vehicle& vehicle) {
+  int elsewhere = 0;
+  for_each_node(vehicle.computers(), [&](NodeId node) {
+    const bool is_here = exists(NodeFolder(folder, vehicle.nodes[node].name).vehicle_file()) ||
+                         exists(disk::disk_folder(folder, node));
+    elsewhere += is_here ? 0 : 1;
+  });
+  return elsewhere > vehicle.bound.crashes;
+}
+
 void NodeFolder::prepare(const vehicle::Vehicle& vehicle) const {
-  if (exists(root_ / record::kRecordFile) || (exists(root_ / "disks") && !is_folder(root_)))
+  if (exists(root_ / record::kRecordFile) || (!is_folder(root_) && !has_only_a_flatsats_disks(root_)))
     throw InputError(fmt::format("{} holds a simulated run; choose another --dir", root_.string()));
   const vehicle::Vehicle planned = without_programs(vehicle);
   if (is_folder(root_) && vehicle_of(root_) != planned) {
@@ -84,13 +96,25 @@ os::FileLock NodeFolder::lock() const {
   return held;
 }
 
+std::optional<os::FileLock> NodeFolder::lock_among_nodes() const {
+  fs::create_directories(root_ / "clocks");
+  os::FileLock held(root_ / "clocks/lock");
+  if (!os::retry(1ms, 1s, [&] { return held.try_lock_byte(0); })) return std::nullopt;
+  return held;
+}
+
+std::string NodeFolder::token() const {
+  const auto held = lock_among_nodes();
+  store::keep_token(root_, store::random_word());
+  return store::token_for(root_, true);
+}
+
 Nanos NodeFolder::agree_on_wall_offset(Nanos proposed) const {
   const std::string boot = this_boot().data();
   if (boot.empty()) return proposed;
   const fs::path clocks = root_ / "clocks";
-  fs::create_directories(clocks);
-  os::FileLock held(clocks / "lock");
-  if (!os::retry(1ms, 1s, [&] { return held.try_lock_byte(0); })) return proposed;
+  const auto held = lock_among_nodes();
+  if (!held) return proposed;
   if (Nanos::rep agreed = 0; std::ifstream(clocks / boot) >> agreed) return Nanos{agreed};
   vehicle::write_text(clocks / boot, fmt::format("{}\n", proposed.count()));
   return proposed;
@@ -101,19 +125,36 @@ void NodeFolder::note_failure(std::uint32_t life, std::string_view cause, std::s
     vehicle::write_text(failure_file(life), fmt::format("{}\n{}", cause, error));
 }
 
-std::optional<pid_t> NodeFolder::process() const { return os::FileLock(lock_file()).holder_of_byte(0); }
+std::optional<pid_t> NodeFolder::process() const {
+  return exists(lock_file()) ? os::FileLock(lock_file()).holder_of_byte(0) : std::nullopt;
+}
 
-std::uint32_t NodeFolder::lives() const {
+std::set<std::uint32_t> NodeFolder::lives_with_files() const {
   constexpr std::string_view kPrefix = "life-";
-  auto last = static_cast<std::uint32_t>(state().life);
+  std::set<std::uint32_t> lives;
   std::error_code has_none;
   for (const fs::directory_entry& entry : fs::directory_iterator(own_, has_none)) {
     const std::string name = entry.path().filename();
     std::uint32_t life = 0;
     if (name.starts_with(kPrefix)) std::from_chars(&name[kPrefix.size()], name.data() + name.size(), life);
-    if (entry.path() == history_file(life) || entry.path() == times_file(life)) last = std::max(last, life);
+    for (const fs::path& file : {history_file(life), times_file(life), failure_file(life)}) {
+      if (life != 0 && entry.path() == file) lives.insert(life);
+    }
   }
-  return last;
+  return lives;
+}
+
+std::uint32_t NodeFolder::lives() const {
+  const std::set<std::uint32_t> found = lives_with_files();
+  return std::max(static_cast<std::uint32_t>(state().life), found.empty() ? 0 : *found.rbegin());
+}
+
+std::set<std::uint32_t> NodeFolder::lives_to_read() const {
+  const std::uint32_t last = lives();
+  std::set<std::uint32_t> all{1};
+  for (const std::uint32_t life : lives_with_files()) all.insert({life, life + 1});
+  std::erase_if(all, [last](std::uint32_t life) { return life == 0 || life > last; });
+  return all;
 }
 
 NodeState NodeFolder::state() const { return read_mapped<NodeState>(state_file()); }

@@ -3,6 +3,7 @@
 //
 //   clocks/BOOT                   the wall clock less the steady one, for one boot of one machine
 //   disks/node-NN/                a computer's log, as in a run's folder
+//   token                         the cross-link's secret, unless the user has given one
 //   nodes/NAME/vehicle.toml       the vehicle that the node runs
 //   nodes/NAME/state              a NodeState
 //   nodes/NAME/life-N.jsonl       the history of one life, in microseconds of the wall clock
@@ -11,6 +12,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "os/file_lock.hpp"
 #include "protocol/stack.hpp"
@@ -55,6 +57,9 @@ bool is_folder(const std::filesystem::path& folder);
 // The vehicle that they run. Throws vehicle::InputError if they differ in that.
 vehicle::Vehicle vehicle_of(const std::filesystem::path& folder);
 
+// Too many of its computers have left nothing there, so they ran elsewhere. Up to f may be gone for good.
+bool lacks_disks(const std::filesystem::path& folder, const vehicle::Vehicle& vehicle);
+
 class NodeFolder {
  public:
   NodeFolder(const std::filesystem::path& folder, const std::string& name)
@@ -69,11 +74,15 @@ class NodeFolder {
   // The first that any node has proposed since this machine booted. So their histories keep one time, even if
   // the wall clock is set.
   [[nodiscard]] Nanos agree_on_wall_offset(Nanos proposed) const;
+  // KESTREL_TOKEN, or else the folder's own.
+  [[nodiscard]] std::string token() const;
   // Keeps only the first of a life.
   void note_failure(std::uint32_t life, std::string_view cause, std::string_view error) const;
 
   // The number of the last. The files of any may be missing.
   [[nodiscard]] std::uint32_t lives() const;
+  // Those that have files, and the first of each stretch that has none, however long that is said to be.
+  [[nodiscard]] std::set<std::uint32_t> lives_to_read() const;
   [[nodiscard]] NodeState state() const;
   [[nodiscard]] std::filesystem::path state_file() const { return own_ / "state"; }
   [[nodiscard]] std::filesystem::path lock_file() const { return own_ / "lock"; }
@@ -84,6 +93,8 @@ class NodeFolder {
   [[nodiscard]] std::filesystem::path failure_file(std::uint32_t life) const { return file(life, "failure"); }
 
  private:
+  [[nodiscard]] std::optional<os::FileLock> lock_among_nodes() const;
+  [[nodiscard]] std::set<std::uint32_t> lives_with_files() const;
   [[nodiscard]] std::filesystem::path file(std::uint32_t life, std::string_view kind) const;
 
   std::filesystem::path root_;

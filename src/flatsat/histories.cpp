@@ -75,9 +75,8 @@ class Merger {
       : folder_(folder), vehicle_(vehicle), format_(vehicle) {
     for (const vehicle::Node& node : vehicle.nodes) {
       const NodeFolder own(folder, node.name);
-      const std::uint32_t lives = own.lives();
-      if (lives != 0 && ::access(folder.c_str(), W_OK) == 0) locks_.push_back(own.lock());
-      for (std::uint32_t life = 1; life <= lives; ++life) {
+      if (own.lives() != 0 && ::access(folder.c_str(), W_OK) == 0) locks_.push_back(own.lock());
+      for (const std::uint32_t life : own.lives_to_read()) {
         note_views(own.history_file(life));
         lives_.push_back(own.times(life));
       }
@@ -90,15 +89,15 @@ class Merger {
 
   void add_node(NodeId node) {
     const NodeFolder own(folder_, vehicle_.nodes[node].name);
-    const std::uint32_t lives = own.lives();
+    const std::set<std::uint32_t> lives = own.lives_to_read();
     Nanos first = kNever;
-    for (std::uint32_t life = 1; life <= lives && first == kNever; ++life) first = start_of(own, life);
+    for (const std::uint32_t life : lives) first = first == kNever ? start_of(own, life) : first;
     bool off = first > zero_;
     if (off) add({.kind = record::FaultKind::crash, .node = node});
     Nanos last = std::min(first, zero_);
     // Its count of lives may have gone with its disk.
     Nanos missing_since = was_member_before(node, first) ? last : kNever;
-    for (std::uint32_t life = 1; life <= lives; ++life) {
+    for (const std::uint32_t life : lives) {
       const Nanos started = start_of(own, life);
       if (started == kNever) {
         missing_since = std::min(missing_since, last);

@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <gnutls/crypto.h>
+#include <gnutls/gnutls.h>
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <sys/socket.h>
@@ -10,6 +12,7 @@
 #include <cstring>
 #include <memory>
 
+#include "os/output.hpp"
 #include "socketcan/socket.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -48,7 +51,21 @@ std::string LinkSocket::default_address(int interface_index) {
   return fmt::format("127.255.255.255:{}", kFirstPort + interface_index % 1000);
 }
 
-LinkSocket::LinkSocket(std::string address) : text_(std::move(address)) {
+LinkSocket::Tag LinkSocket::tag_of(ByteSpan bytes, const std::string& key) {
+  Tag tag;
+  if (::gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), bytes.data(), bytes.size(), tag.data()) <
+      0)
+    throw std::runtime_error("GnuTLS has no HMAC-SHA256");
+  return tag;
+}
+
+std::string LinkSocket::key_from(const std::string& token) {
+  constexpr auto kPurpose = std::to_array<std::uint8_t>({'l', 'i', 'n', 'k'});
+  return fmt::format("{:02x}", fmt::join(tag_of(kPurpose, token), ""));
+}
+
+LinkSocket::LinkSocket(std::string address, std::string key)
+    : text_(std::move(address)), key_(std::move(key)) {
   const std::size_t colon = std::min(text_.find(':'), text_.size());
   const char* end = text_.data() + text_.size();
   std::uint16_t port = 0;
@@ -83,9 +100,7 @@ void LinkSocket::open() {
 
 void LinkSocket::tell_once(const char* what) {
   if (std::exchange(has_told_, true)) return;
-  std::fputs(
-      fmt::format("kestrel: cross-link {}: {}; the bus does its work meanwhile\n", text_, what).c_str(),
-      stderr);
+  os::remark(fmt::format("kestrel: cross-link {}: {}; the bus does its work meanwhile\n", text_, what));
 }
 
 void LinkSocket::broadcast(RunName run, ByteSpan datagram) {
@@ -94,8 +109,10 @@ void LinkSocket::broadcast(RunName run, ByteSpan datagram) {
   std::array<std::uint8_t, sizeof received_> whole{};
   std::memcpy(whole.data(), &run, sizeof run);
   std::ranges::copy(datagram, &whole[sizeof run]);
-  const ssize_t sent = ::sendto(socket_.get(), whole.data(), sizeof run + datagram.size(), 0,
-                                generic(address_), sizeof address_);
+  const std::size_t size = sizeof run + datagram.size();
+  std::ranges::copy(tag_of(std::span(whole).first(size), key_), &whole[size]);
+  const ssize_t sent =
+      ::sendto(socket_.get(), whole.data(), size + sizeof(Tag), 0, generic(address_), sizeof address_);
   if (sent < 0 && errno != EAGAIN && errno != ENOBUFS) tell_once(std::strerror(errno));
 }
 
@@ -104,9 +121,15 @@ bool LinkSocket::look(RunName run) {
   const ssize_t size = ::recv(socket_.get(), received_.data(), received_.size(), 0);
   RunName theirs = kNoRun;
   std::memcpy(&theirs, received_.data(), sizeof theirs);
-  if (std::cmp_greater(size, sizeof theirs) && run != kNoRun && may_be_one_run(run, theirs))
-    size_ = static_cast<std::size_t>(size) - sizeof theirs;
-  return size_ != 0;
+  if (std::cmp_less_equal(size, sizeof theirs + sizeof(Tag)) || run == kNoRun || !may_be_one_run(run, theirs))
+    return false;
+  const ByteSpan tagged = std::span(received_).first(size - sizeof(Tag));
+  if (::gnutls_memcmp(tag_of(tagged, key_).data(), &received_[tagged.size()], sizeof(Tag)) != 0) {
+    tell_once("a sender has another token, so give every computer the same KESTREL_TOKEN");
+    return false;
+  }
+  size_ = tagged.size() - sizeof theirs;
+  return true;
 }
 
 }  // namespace kestrel::flatsat

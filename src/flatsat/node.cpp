@@ -72,7 +72,8 @@ std::optional<LinkSocket> link_of(const Placement& placement, const vehicle::Veh
   if (is_given && !vehicle.hardware.has_cross_link())
     throw InputError(fmt::format("--cross-link: {} has no cross_link_mbit_s in [hardware]", vehicle.name));
   if (!vehicle.hardware.has_cross_link() || !vehicle.nodes[self].is_computer()) return std::nullopt;
-  return LinkSocket(is_given ? placement.cross_link : LinkSocket::default_address(interface.index));
+  return LinkSocket(is_given ? placement.cross_link : LinkSocket::default_address(interface.index),
+                    placement.link_key);
 }
 
 std::optional<can::Frame> await_frame(socketcan::Socket& socket, Nanos patience, auto is_wanted) {
@@ -163,6 +164,7 @@ void Placement::put_in_environment() const {
   ::setenv("KESTREL_NODE", node.c_str(), 1);
   ::setenv("KESTREL_SEGMENTS", fmt::to_string(fmt::join(segments, " ")).c_str(), 1);
   ::setenv("KESTREL_CROSS_LINK", cross_link.c_str(), 1);
+  ::setenv("KESTREL_CROSS_LINK_KEY", link_key.c_str(), 1);
   ::setenv("KESTREL_COMMAND", std::to_string(::getpid()).c_str(), 1);
   ::unsetenv("KESTREL_BUS");
 }
@@ -178,10 +180,11 @@ std::optional<Placement> Placement::from_environment() {
   std::istringstream words(segments != nullptr ? segments : "");
   for (std::string word; words >> word;) placement.segments.push_back(word);
   if (const char* link = std::getenv("KESTREL_CROSS_LINK")) placement.cross_link = link;
+  if (const char* key = std::getenv("KESTREL_CROSS_LINK_KEY")) placement.link_key = key;
   return placement;
 }
 
-void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
+void prepare(Placement& placement, const vehicle::Vehicle& vehicle) {
   const std::optional<NodeId> self = vehicle.find_node(placement.node);
   if (!self || vehicle.nodes[*self].retired)
     throw InputError(fmt::format("{} has no node {:?}", vehicle.name, placement.node));
@@ -197,10 +200,12 @@ void prepare(const Placement& placement, const vehicle::Vehicle& vehicle) {
   if (const auto flaw = unfitness(interface, vehicle.bitrate)) throw InputError(*flaw);
   socketcan::Socket trial(interface);
   require_segments(placement, interface, vehicle, *self);
-  if (link_of(placement, vehicle, *self, interface) && placement.cross_link.empty() &&
-      !interface.is_virtual())
+  const bool is_linked = link_of(placement, vehicle, *self, interface).has_value();
+  if (is_linked && placement.cross_link.empty() && !interface.is_virtual())
     std::fputs("kestrel: without --cross-link, the cross-link reaches only this machine\n", stderr);
-  NodeFolder(placement.folder, placement.node).prepare(vehicle);
+  const NodeFolder folder(placement.folder, placement.node);
+  folder.prepare(vehicle);
+  if (is_linked) placement.link_key = LinkSocket::key_from(folder.token());
   const deploy::CoreLayout layout(vehicle::without_retired_load(vehicle));
   IdentityGuard(layout.plan(), vehicle, *self, Identity::Stage::starting).ask_around(trial);
   if (vehicle.nodes[*self].is_computer()) OwnDisk(layout.plan(), *self, placement.folder).ask_around(trial);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "disk/disk_log.hpp"
+#include "os/output.hpp"
 #include "store/disk_marks.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -32,15 +33,20 @@ RunName name_by_first_entries(const std::filesystem::path& folder) {
   return (digest ? name_from(*digest) : 0) | kUnnamedRun;
 }
 
+// A simulated run's first word is longer.
+RunName run_named_by(const record::Lineage& lineage) {
+  RunName run = kNoRun;
+  if (!lineage.empty()) std::from_chars(lineage[0].data(), lineage[0].data() + lineage[0].size(), run, 16);
+  return run >> kRunNameBits == 0 ? run : kNoRun;
+}
+
 RunName run_on(const std::filesystem::path& folder) {
   if (store::is_blank(folder)) return kNoRun;
   store::require_unmixed(folder);
   const record::Lineage lineage = store::lineage_of(folder);
   if (lineage.empty()) return name_by_first_entries(folder);
-  const std::string& word = lineage.front();
-  RunName run = kNoRun;
-  std::from_chars(word.data(), word.data() + word.size(), run, 16);
-  if (run == kNoRun || run >> kRunNameBits != 0)
+  const RunName run = run_named_by(lineage);
+  if (run == kNoRun)
     throw vehicle::InputError(fmt::format("{} is a disk of a simulated run; move it away", folder.string()));
   return run;
 }
@@ -181,7 +187,7 @@ bool OwnDisk::call_roll(socketcan::Socket& socket) {
         "kestrel: {} and another computer's disk are of two runs, or share no entry that shows otherwise; "
         "waiting for a majority that has one\n",
         folder_.string());
-    std::fputs(news.c_str(), stderr);
+    os::remark(news);
   }
   return roll.lets_stack_on();
 }
@@ -195,6 +201,12 @@ void OwnDisk::mark() try {
   static_cast<void>(medium_->segments());
 } catch (const std::runtime_error&) {
   return;  // the log meets the same error
+}
+
+bool has_only_a_flatsats_disks(const std::filesystem::path& root) {
+  return std::ranges::all_of(store::disks_in_use(root), [](const std::filesystem::path& disk) {
+    return store::is_blank(disk) || run_named_by(store::lineage_of(disk)) != kNoRun;
+  });
 }
 
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& root) {

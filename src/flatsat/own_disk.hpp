@@ -59,5 +59,7 @@ class OwnDisk {
 
 // Those in a flatsat's folder. Any of another run than most are left out, and named on standard error.
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& root);
+// Each disk there is blank, or has the mark of some flatsat's run.
+bool has_only_a_flatsats_disks(const std::filesystem::path& root);
 
 }  // namespace kestrel::flatsat

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/misuse.hpp"
+#include "os/output.hpp"
 
 namespace kestrel::flatsat {
 namespace {
@@ -104,9 +105,8 @@ record::Event RecordingRunner::event(record::EventKind kind, StreamId stream, no
   return {.at = now_, .n = numbers_[stream].widen(n), .stream = stream, .kind = kind};
 }
 
-// Not with fmt::print, which would end the node if nobody reads its output any more.
 void RecordingRunner::say(std::string_view news) const {
-  std::fputs(fmt::format("kestrel: {}: {}\n", vehicle_.nodes[node_].name, news).c_str(), stderr);
+  os::remark(fmt::format("kestrel: {}: {}\n", vehicle_.nodes[node_].name, news));
 }
 
 }  // namespace kestrel::flatsat

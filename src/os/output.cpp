@@ -78,4 +78,17 @@ void unwrap_output() {
 
 void outlive_output() { output_is_the_result = false; }
 
+void remark(std::string_view text) {
+  if (!is_ready(STDERR_FILENO, POLLOUT, {})) return;
+  sigset_t broken_pipe;
+  sigset_t before;
+  sigemptyset(&broken_pipe);
+  sigaddset(&broken_pipe, SIGPIPE);
+  ::pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
+  const timespec no_wait{};
+  if (::write(STDERR_FILENO, text.data(), text.size()) < 0 && errno == EPIPE)
+    ::sigtimedwait(&broken_pipe, nullptr, &no_wait);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
 }  // namespace kestrel::os

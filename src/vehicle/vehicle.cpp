@@ -97,10 +97,10 @@ std::optional<Station> Vehicle::find_device(std::string_view device_name) const 
 }
 
 const Text& Vehicle::name_of(Station station) const {
-  const Segment& segment = segments.at(station.segment);
+  const Segment& segment = segments[station.segment];
   return station.station < segment.gateways.size()
              ? nodes[segment.gateways[station.station]].name
-             : segment.devices.at(station.station - segment.gateways.size()).name;
+             : segment.devices[station.station - segment.gateways.size()].name;
 }
 
 const Text& Vehicle::sender_name(StreamId stream) const {
@@ -109,6 +109,7 @@ const Text& Vehicle::sender_name(StreamId stream) const {
   return name_of({mapping->segment, mapping->device});
 }
 
+#ifndef KESTREL_FIRMWARE
 const State* Vehicle::state_of_parts(StreamId stream) const {
   const auto found =
       std::ranges::find_if(states, [&](const State& one) { return one.is(State::kPart, stream); });
@@ -119,6 +120,7 @@ bool Vehicle::is_stand_in(StreamId stream) const {
   const State* state = state_of_parts(stream);
   return state != nullptr && stream != stream_of(*state, State::kPart);
 }
+#endif
 
 double Vehicle::load(const Stream& stream) const {
   return stream.burst * framing.mean_message_bits(stream.bytes) / bitrate / Seconds(stream.period).count();

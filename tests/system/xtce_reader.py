@@ -1,8 +1,8 @@
 """Reads and writes packets by an XTCE file alone. It knows only what `kestrel export` uses of XTCE.
 
 It also holds the file to the order of elements that XTCE 1.2's schema has, and to its rules for names.
-Like space_packet_parser, it knows only an enumeration's listed values. Like Yamcs, it writes a fixed value in the
-byte order of the argument before.
+Like space_packet_parser, it knows only an enumeration's listed values. Like Yamcs, it writes a fixed value
+in the byte order of the argument before.
 """
 
 import operator

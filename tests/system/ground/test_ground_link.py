@@ -309,7 +309,8 @@ def test_another_user_commands_only_if_named(kestrel, start, ground, out, allowe
     link.process.send_signal(signal.SIGSTOP)
     client = (
         "import socket, sys; port = socket.socket(type=socket.SOCK_DGRAM);"
-        f"port.sendto({command(101, 7, b'')}, ('127.0.0.1', {ground.commands})); print(flush=True); sys.stdin.read()"
+        f"port.sendto({command(101, 7, b'')}, ('127.0.0.1', {ground.commands}));"
+        "print(flush=True); sys.stdin.read()"
     )
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     with subprocess.Popen(["/usr/bin/python3", "-c", client], user="nobody", cwd="/", **pipes) as other:

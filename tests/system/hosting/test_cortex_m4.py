@@ -2,6 +2,7 @@
 
 import importlib
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -163,6 +164,22 @@ def test_the_manuals_application_compiles_for_firmware(root, tmp_path):
         ["arm-none-eabi-nm", "-uC", tmp_path / "echo.o"], capture_output=True, text=True
     ).stdout
     assert "kestrel::run" in needs and "operator new" not in needs and "throw" not in needs
+
+
+def test_firmware_links_with_the_files_that_the_manual_names(kestrel, root, tmp_path):
+    tables = kestrel("plan", root / "examples/flatsat/vehicle.toml", "--vehicle").stdout
+    (main := tmp_path / "main.cpp").write_text(
+        tables + 'int main() { return kestrel::plan::kVehicle.find_node("imu").has_value(); }\n'
+    )
+    step = re.search(
+        r"`(-DKESTREL_FIRMWARE [^`]*)`, `(\S+)`, `(\S+)`", (root / "docs/porting.md").read_text()
+    )
+    flags = "-std=c++20 -mcpu=cortex-m4 -mthumb -Os -fno-exceptions -fno-rtti -Wno-psabi -ffunction-sections"
+    flags += f" -Isrc {step[1]} --specs=nano.specs --specs=nosys.specs -Wl,--gc-sections"
+    sources = main, *(root / step[2]).glob("*.cpp"), step[3]
+    subprocess.run(
+        ["arm-none-eabi-g++", *flags.split(), *sources, "-o", tmp_path / "elf"], check=True, cwd=root
+    )
 
 
 def test_plan_prints_a_guardian_table_for_every_node(kestrel, six):
