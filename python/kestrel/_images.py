@@ -1,11 +1,16 @@
 """Turns a replicated state into its image and back, and refuses one that would not come back whole."""
 
+import contextlib
 import io
 import marshal
 import pickle
-from collections.abc import Callable
-from types import SimpleNamespace
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from enum import Enum
+from types import FunctionType, SimpleNamespace
 from typing import Any, Generic, TypeVar
+
+from kestrel.application import Application
 
 State = TypeVar("State")
 
@@ -57,24 +62,56 @@ def _saves_itself(state: object) -> bool:
     return True
 
 
-def _contents(value: object) -> bytes | None:
-    """Changes when the value does. None for what is no data, such as a lock."""
-    pickler = pickle.Pickler(file := io.BytesIO())
-    pickler.fast = True  # so that it does not depend on which objects are shared
-    try:
-        pickler.dump(value)
-    except Exception:  # a value's own __reduce__ may raise anything
-        return None
-    return file.getvalue()
-
-
-def _class_data(kind: type) -> dict[str, bytes | None]:
+def _data_of(kind: type) -> dict[str, object]:
     return {
-        f"{base.__name__}.{name}": _contents(value)
+        f"{base.__name__}.{name}": value
         for base in kind.__mro__[:-1]
         for name, value in list(vars(base).items())
         if not name.startswith("__") and not hasattr(type(value), "__get__")
     }
+
+
+class _Describer(pickle.Pickler):
+    """Its output is only compared. So it takes what pickle refuses, and looks into the program's classes."""
+
+    module = ""  # of the state
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is str:
+            return NotImplemented
+        if isinstance(value, type) and value.__module__ == self.module and not issubclass(value, Enum):
+            return str, (value.__qualname__,), _data_of(value)
+        if isinstance(value, (type, FunctionType)):
+            return str, (value.__qualname__,)
+        if isinstance(value, defaultdict) and value and value.default_factory:
+            usual = value.default_factory()  # which a mere look-up adds
+            if type(usual) in _PLAIN or type(usual) in (tuple, list, dict, set):
+                value = {k: v for k, v in value.items() if type(v) is not type(usual) or v != usual}
+                return str, ("defaultdict",), value
+        if isinstance(value, defaultdict):
+            return str, ("defaultdict",), dict(value)
+        if not isinstance(value, Application):
+            with contextlib.suppress(Exception):  # a lock, say, whose __reduce__ may raise anything
+                if not isinstance(reduced := value.__reduce_ex__(4), str):
+                    return str, (type(value).__qualname__,), (reduced[1:3], [*map(_listed, reduced[3:5])])
+        return str, (type(value).__qualname__,)
+
+
+def _listed(items: Iterable[object] | None) -> list[object]:
+    return list(items or ())
+
+
+def _contents(value: object, kind: type) -> bytes:
+    """Changes when the value does."""
+    describer = _Describer(file := io.BytesIO())
+    describer.module = kind.__module__
+    with contextlib.suppress(RecursionError):  # what came before that still counts
+        describer.dump(value)
+    return file.getvalue()
+
+
+def _class_data(kind: type) -> dict[str, bytes]:
+    return {name: _contents(value, kind) for name, value in _data_of(kind).items()}
 
 
 class Saver(Generic[State]):
@@ -84,14 +121,14 @@ class Saver(Generic[State]):
         self._new_state = new_state
         # Of the first, and so before any input.
         self._kind: type | None = None
-        self._class_data: dict[str, bytes | None] = {}
-        self._attributes: dict[str, bytes | None] = {}
+        self._class_data: dict[str, bytes] = {}
+        self._attributes: dict[str, bytes] = {}
 
     def new(self) -> State:
         state = self._make()
         self._require_same_class(state)
         for name, contents in self._attributes.items():
-            if contents != _contents(getattr(state, name, None)):
+            if contents != _contents(getattr(state, name, None), type(state)):
                 raise TypeError(f"a new state's {name} is not as it was at first, so other states share it")
         return state
 
@@ -129,7 +166,8 @@ class Saver(Generic[State]):
             self._kind = type(state)
             if not _saves_itself(state):
                 self._class_data = _class_data(self._kind)
-                self._attributes = {k: _contents(v) for k, v in getattr(state, "__dict__", {}).items()}
+                attributes = getattr(state, "__dict__", {})
+                self._attributes = {name: _contents(value, self._kind) for name, value in attributes.items()}
         return state
 
     def _require_same_class(self, state: object) -> None:

@@ -31,8 +31,13 @@ class CMachine final : public node::Machine {
 
  private:
   void reset() override {
-    if (!load(first_))
-      throw std::runtime_error("the state " + declared_.name + " cannot load what it has saved");
+    // There is no new state to load into, so a member that `load` forgets would keep its value unseen.
+    std::vector<std::uint8_t> again(declared_.bytes);
+    if (!load(first_) || save(again) != first_.size() ||
+        !std::equal(first_.begin(), first_.end(), again.begin()))
+      throw std::runtime_error(
+          "the state " + declared_.name +
+          " cannot be restored: it is not as it was at first after loading its first image");
   }
   void apply(node::Position position, const node::Entry& input, std::string_view /*stream*/) override {
     event_.position = position;

@@ -53,20 +53,21 @@ void carry_places(Vehicle& merged, const Vehicle& next) {
   }
 }
 
-// A stream has the same number in the logs of both.
 void require_same_commands(const Vehicle& earlier, const Vehicle& merged) {
   const std::vector<std::optional<int>> before = apids_of(earlier);
   const std::vector<std::optional<int>> after = apids_of(merged);
   for (StreamId id = 0; id < after.size(); ++id) {
     const Stream& stream = merged.streams[id];
     if (!after[id] || !stream.ground || stream.apid) continue;
-    if (id < before.size() && before[id] && before[id] != after[id] && earlier.streams[id].ground) {
+    const std::size_t was =
+        std::ranges::find(earlier.streams, stream.name, &Stream::name) - earlier.streams.begin();
+    if (was < before.size() && before[was] && before[was] != after[id] && earlier.streams[was].ground) {
       throw InputError(fmt::format(
           "the APID of the command {:?} would change from {} to {}; give it apid = {}, to keep that",
-          stream.name, *before[id], *after[id], *before[id]));
+          stream.name, *before[was], *after[id], *before[was]));
     }
     const std::size_t owner = std::ranges::find(before, after[id]) - before.begin();
-    if (owner != id && owner < before.size() && earlier.streams[owner].ground) {
+    if (owner != was && owner < before.size() && earlier.streams[owner].ground) {
       throw InputError(fmt::format("the command {:?} would get APID {}, which {:?} had; give it an apid",
                                    stream.name, *after[id], earlier.streams[owner].name));
     }

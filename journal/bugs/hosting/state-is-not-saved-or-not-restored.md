@@ -18,6 +18,9 @@ It does so at every checkpoint, since the first image is often still the empty s
 That cannot see what was never in the image. So Python also compares what the class holds with what it held before any input, and refuses a checkpoint that lacks an attribute of a new state.
 An image lists the attributes that `apply` has deleted, to tell the two apart. GCC refuses a plain struct with a union or a pointer in it, which is just what `std::bit_cast` cannot make in a constant expression.
 
+A model tester found three flaws in the first fix. In C, a member that `load` forgot kept its live value and so passed; a reset must now give the first image again.
+What `pickle` refuses, or takes by its name, never seemed to change, such as a dict with a lambda or a nested class. And a look-up in a constant `defaultdict` did seem to. `_Describer` now sees to those.
+
 | other option | why not |
 | --- | --- |
 | Refuse every list or dict in a class's body. | A constant table there is sound, and common. |

@@ -9,6 +9,7 @@ And on a vehicle with a state, a stream that was added at the end of the file sh
 
 **Fix.** The invariant is that one file gives one set of numbers, and that no resume changes where a command goes. `vehicle/numbering.hpp` derives both kinds of number from a stream's place in the latest file, which the record now keeps.
 A resume that would move a command's APID, or hand it to another command, is refused unless the file pins it. One that moves other streams says so.
+The first fix looked only at the part before, and a model tester then handed an APID on in two resumes. Every part now counts.
 
 | option | |
 | --- | --- |

@@ -62,6 +62,14 @@ def test_a_resume_that_would_send_a_command_astray_is_refused(fly, streams, word
     assert "moved" not in fly(reading("a", retired=True), command("fire"), command("safe"), command("abort"))
 
 
+def test_a_removed_commands_apid_is_not_handed_on_by_a_later_resume(fly):
+    fly(reading("a"), command("safe"))
+    fly(reading("a"))
+    assert 'would get APID 1, which "safe" had' in fly(reading("a"), command("fire"), status=2)
+    assert "would change from 1 to 2" in fly(reading("a"), reading("b"), command("safe"), status=2)
+    fly(reading("a"), command("safe"))
+
+
 def test_a_resumed_run_has_the_numbers_of_a_fresh_one(fly, numbers):
     fly(reading("a"), reading("b"), reading("c"), command("fire"), states=[STATE])
     second = reading("b"), reading("new"), reading("c"), command("fire", apid=0), reading("last")

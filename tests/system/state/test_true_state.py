@@ -121,6 +121,7 @@ def test_a_program_does_not_load_a_stand_ins_image_whatever_the_file_says(binary
         COUNTER + "        self.save = self.count % 2",
         COUNTER + "    def load(self, entry):\n        pass",
         COUNTER + "    LIMITS = {'most': [3]}",
+        COUNTER + "        self.COST[message.data[0]]\n    COST = collections.defaultdict(int, {1: 5})",
         COUNTER.replace("self.count = 0", "self.count = self.new = 0") + "        vars(self).pop('new', 0)",
         COUNTER.replace("def __init__(self):\n        self.", ""),
         """
@@ -133,7 +134,7 @@ class State:
         self.cell[0] += 1
 """,
     ],
-    ids=["load", "save", "method", "constant", "deleted", "default", "frozen"],
+    ids=["load", "save", "method", "constant", "table", "deleted", "default", "frozen"],
 )
 def test_a_plain_python_state_comes_back_whole(kestrel, fly, tmp_path, state):
     write_python(tmp_path, state)
@@ -149,12 +150,17 @@ SAVES = COUNTER + "    def save(self):\n        return b'%d' % self.count\n"
     [
         (COUNTER + "        self.seen[0] = self.count\n    seen = {}", "State.seen has changed"),
         (COUNTER + "        self.seen.append(1)\n    seen = collections.deque()", "State.seen has changed"),
+        (
+            COUNTER + "        self.n[0] += 1\n    n = collections.defaultdict(lambda: 0)",
+            "State.n has changed",
+        ),
+        (COUNTER + "        self.Inner.n += 1\n    class Inner:\n        n = 0", "State.Inner has changed"),
         (COUNTER + "        State.total = self.count", "State.total has changed"),
         (COUNTER.replace("State", "State(collections.deque)"), "derives from a built-in type"),
         (SAVES, "needs load(image) too"),
         (SAVES + "    @classmethod\n    def load(cls, image):\n        return cls()", "cannot be restored"),
     ],
-    ids=["dict", "deque", "assigned", "derived", "no-load", "idle-load"],
+    ids=["dict", "deque", "lambda", "nested", "assigned", "derived", "no-load", "idle-load"],
 )
 def test_a_python_state_that_would_not_come_back_fails_without_a_fault(fly, tmp_path, state, words):
     write_python(tmp_path, state)
@@ -185,7 +191,7 @@ static size_t save(const void* data, uint8_t* image, size_t room) {
   return (void)data, (void)room, *image = count, 1;
 }
 static bool load(void* data, const uint8_t* image, size_t size) {
-  return (void)data, (void)image, count = 0, size;
+  return (void)data, (void)image, size;
 }
 int main(void) {
   const struct kestrel_state state = {"obc", &count, 1, apply, save, load};
