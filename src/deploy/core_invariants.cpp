@@ -50,7 +50,7 @@ void CoreInvariants::check(const State& now, Seen& seen) {
 
 void CoreInvariants::check_disk(const protocol::core::Follower& node, DiskInvariants::Seen& seen) {
   if (!vehicle_.hardware.disk_retention) return;
-  if (node.trusted()) disks_.note_log(node.chain);
+  if (node.trusted()) disks_.note_log(node.chain, seen);
   disks_.note_safe(node.frontier.safe_range());
   require(disks_.check_limit(node.context.self, *node.context.ports.store, seen), node.context.self);
 }

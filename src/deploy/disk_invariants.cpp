@@ -14,6 +14,7 @@ const char* DiskInvariants::check_announcement(const protocol::Store& store, Pos
 }
 
 void DiskInvariants::note_safe(Range safe) {
+  safe.end = std::max(safe.end, safe.first);
   if (safe.end <= safe_.end) return;
   if (safe.first != safe_.first) {
     for (auto& [stream, last] : last_)
@@ -22,10 +23,11 @@ void DiskInvariants::note_safe(Range safe) {
   safe_ = safe;
 }
 
-void DiskInvariants::note_log(const protocol::core::Chain& chain) {
-  for (given_ = std::max(given_, chain.oldest()); given_ < chain.given(); ++given_) {
-    const protocol::Entry& entry = chain.given_from(given_).front();
-    if (!entry.is_view()) last_[entry.stream] = {given_};
+// A joiner's log may begin past what the others have given so far.
+void DiskInvariants::note_log(const protocol::core::Chain& chain, Seen& seen) {
+  for (seen.given = std::max(seen.given, chain.oldest()); seen.given < chain.given(); ++seen.given) {
+    const protocol::Entry& entry = chain.given_from(seen.given).front();
+    if (!entry.is_view() && last_[entry.stream].position < seen.given) last_[entry.stream] = {seen.given};
   }
 }
 
@@ -34,10 +36,10 @@ const char* DiskInvariants::check_limit(NodeId node, const protocol::Store& stor
   std::uint64_t cover = protocol::core::hash(store.losses(), limit);
   for (auto range = store.covered_from(0, false); range; range = store.covered_from(range->end, false))
     cover = protocol::core::hash(protocol::core::hash(cover, range->first), range->end);
-  const Seen before = std::exchange(seen, {limit, cover, false});
+  const Seen before = std::exchange(seen, {seen.given, cover, false});
   if (before.is_new)
     found_ =
-        std::max({found_, limit, given_ == 0 ? store.held_below(~Position{0}).value_or(Range{}).end : 0});
+        std::max({found_, limit, last_.empty() ? store.held_below(~Position{0}).value_or(Range{}).end : 0});
   if (!before.is_new && before.cover == cover) return nullptr;
   if (limit > std::max(safe_.end, found_)) return "no retention limit passes the frontier";
 

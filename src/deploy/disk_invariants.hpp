@@ -14,7 +14,7 @@ class DiskInvariants {
 
   // One life of one computer, when it was last checked.
   struct Seen {
-    Position limit = 0;
+    Position given = 0;       // of its log
     std::uint64_t cover = 0;  // a digest of what it covers
     bool is_new = true;
   };
@@ -23,7 +23,7 @@ class DiskInvariants {
   [[nodiscard]] static const char* check_announcement(const protocol::Store& store, Position safe,
                                                       Position end);
   // Only a vehicle with a retention limit needs these. The first is for each log that is trusted.
-  void note_log(const protocol::core::Chain& chain);
+  void note_log(const protocol::core::Chain& chain, Seen& seen);
   void note_safe(protocol::Range safe);
   [[nodiscard]] const char* check_limit(NodeId node, const protocol::Store& store, Seen& seen);
 
@@ -35,9 +35,8 @@ class DiskInvariants {
   };
 
   std::map<StreamId, Last> last_;  // that has been delivered in this run
-  Position given_ = 0;
-  protocol::Range safe_{};  // of the latest era
-  Position found_ = 0;      // the end of what the disks held when their computers started
+  protocol::Range safe_{};         // of the latest era
+  Position found_ = 0;             // the end of what the disks held when their computers started
 };
 
 }  // namespace kestrel::deploy
