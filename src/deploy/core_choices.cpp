@@ -21,6 +21,7 @@ struct Saving {
   double above;
 };
 constexpr double kLeastRelief = 0.005;
+constexpr double kLeastReliefOfTicks = 0.05;  // for giving up their own rounds
 constexpr double kOverstrained = 0.92;
 constexpr double kFailing = 0.97;  // from here on many runs miss deadlines without a fault
 constexpr double kFull = 0.99;
@@ -56,6 +57,14 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     const double eased = strain_with(choices);
     choices.*choice = eased + kLeastRelief <= strain;
     if (choices.*choice) strain = eased;
+  }
+  if (strain > kFailing) {
+    Choices tried = choices;
+    tried.urgent_data_waits = tried.no_ticks = true;
+    if (const double eased = strain_with(tried); eased + kLeastReliefOfTicks <= strain) {
+      choices = tried;
+      strain = eased;
+    }
   }
   // If beats and life-signs alone fill the bus, the vehicle needs a longer removal time, and is told so.
   if (strain <= kFailing || vehicle.hardware.is_stock() || CoreLayout(vehicle, choices).upkeep() >= 1)

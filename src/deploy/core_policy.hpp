@@ -1,6 +1,7 @@
 // The choices that the core's parts only read.
 #pragma once
 
+#include "deploy/core_load.hpp"
 #include "protocol/core/plan.hpp"
 
 namespace kestrel::deploy {
@@ -16,7 +17,7 @@ constexpr bool joins_take_a_round(Nanos beat) { return beat > std::chrono::milli
 // source's heir.
 std::int64_t source_changes(Nanos pace);
 
-// Of a plan that is otherwise whole.
-protocol::core::Policy policy_of(const protocol::core::Plan& plan);
+// Of a plan that is otherwise whole. `patient_from`: the shortest deadline that goes after a joiner's frames.
+protocol::core::Policy policy_of(const protocol::core::Plan& plan, const Load& load, Nanos patient_from);
 
 }  // namespace kestrel::deploy

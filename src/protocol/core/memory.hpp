@@ -46,7 +46,13 @@ class Arena {
   std::size_t used_ = 0;
 };
 
-// A list of fixed capacity. Callers check full() before they add.
+// Each list's owner sizes it for the most that it can hold, or checks full() before it adds. Should one be
+// wrong, the node stops, which the others tolerate, and does not go on with damaged memory.
+[[gnu::always_inline]] inline void require_room(bool is_full) {
+  if (is_full) __builtin_trap();
+}
+
+// A list of fixed capacity.
 template <class T>
 class List {
  public:
@@ -61,11 +67,15 @@ class List {
 
   // These move whole items. The standard algorithms call memmove, which a small C library does by the byte.
   void insert(T* before, const T& item) {
+    require_room(full());
     for (T* hole = end(); hole != before; --hole) *hole = hole[-1];
     *before = item;
     ++size_;
   }
-  [[gnu::always_inline]] void push(const T& item) { room_[size_++] = item; }
+  [[gnu::always_inline]] void push(const T& item) {
+    require_room(full());
+    room_[size_++] = item;
+  }
   void erase(T* item) {
     for (; item + 1 != end(); ++item) *item = item[1];
     --size_;

@@ -18,16 +18,19 @@ class Aftermath : Planned {
   bool hear(const can::Event& event) {
     // In an outage only the senders see errors, so the nodes would not agree on what is void.
     const bool is_off = event.kind == can::EventKind::state && event.state == can::ErrorState::bus_off;
-    if (is_off || Comeback::is_knock(plan_, event)) errors_ = frames_ = 0;
+    if (is_off || Comeback::is_knock(plan_, event)) errors_ = unheard_ = frames_ = 0;
     if (event.kind > can::EventKind::send_failed) return false;
     const bool passed = event.kind <= can::EventKind::sent;
     has_erred_ = !passed;
-    if (event.at > std::exchange(last_, event.at) + longest_gap()) errors_ = frames_ = 0;
+    if (event.at > std::exchange(last_, event.at) + longest_gap()) errors_ = unheard_ = frames_ = 0;
     // A babbler never lets the bus fall idle.
-    if (passed && (!follows_burst() || frames_ == 2 * plan_.nodes)) errors_ = frames_ = 0;
-    // A node that is cut off has that burst to itself.
-    const bool apart = event.kind == can::EventKind::send_failed && event.unacknowledged;
-    errors_ += passed || apart || follows_burst() ? 0 : 1;
+    if (passed && (!follows_burst() || frames_ == 2 * plan_.nodes)) errors_ = unheard_ = frames_ = 0;
+    if (event.kind == can::EventKind::send_failed && event.unacknowledged && !follows_burst()) {
+      unheard_ = std::min(unheard_ + 1, kMostUnheard + 1);
+    } else if (!passed && !follows_burst()) {
+      errors_ += 1 + shared_unheard();
+      unheard_ = 0;
+    }
     frames_ += passed && follows_burst() ? 1 : 0;
     return passed && follows_burst();
   }
@@ -41,12 +44,18 @@ class Aftermath : Planned {
  private:
   static constexpr int kErrorsToPassive = 16;
 
-  [[nodiscard]] bool follows_burst() const { return errors_ == kErrorsToPassive; }
+  // An error in the acknowledgement slot looks to its sender like a cut, though the others count it. But a
+  // node that is cut off has a longer run of those, which it has to itself.
+  static constexpr int kMostUnheard = 2;
+
+  [[nodiscard]] int shared_unheard() const { return unheard_ <= kMostUnheard ? unheard_ : 0; }
+  [[nodiscard]] bool follows_burst() const { return errors_ + shared_unheard() >= kErrorsToPassive; }
   // A node may hand a frame over just before it hears of the first.
   [[nodiscard]] Nanos longest_gap() const { return plan_.timing.reaction + 2 * plan_.timing.frame; }
 
   Nanos last_ = kLongAgo;
   int errors_ = 0;          // in a row
+  int unheard_ = 0;         // attempts of its own, since the last of those
   int frames_ = 0;          // since those
   bool has_erred_ = false;  // since the last poll
 };

@@ -31,7 +31,7 @@ class Stall : Planned {
   // What a computer that has a vote knows besides.
   struct Voter {
     Nanos in_vain_since = kNever;  // its vouch has made no majority, and another stands or has another log
-    Nanos last_burst = kLongAgo;   // of errors or of vetoes
+    Nanos last_burst = kLongAgo;   // of errors, vetoes or urgent data
     bool beats_pass = false;       // since the last jam, and no vouch differs
   };
   // And one that stands.

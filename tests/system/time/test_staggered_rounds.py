@@ -1,0 +1,19 @@
+"""Urgent streams that are spread evenly share their rounds, however close they come."""
+
+import pytest
+from large_vehicles import computers, staggered, write_large
+
+
+@pytest.mark.parametrize(
+    "head, count, size, together",
+    [("data_bitrate = 4_000_000", 42, 8, 1), ("data_bitrate = 4_000_000", 22, 8, 2), ("", 40, 1, 1)],
+    ids=["fd", "fd-in-pairs", "classic"],
+)
+def test_their_vouches_do_not_fill_the_bus(simulate, tmp_path, head, count, size, together):
+    streams = [
+        one | {"name": f"{one['name']}-{copy}"}
+        for one in staggered(count, computers(5), "attitude", 5, size)
+        for copy in range(together)
+    ]
+    summary = simulate(write_large(tmp_path, 5, 43, streams, head, attitude=4.5), "--duration", 0.3)
+    assert summary["bus_load"]["a"] < 0.9
