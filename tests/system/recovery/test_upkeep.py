@@ -1,6 +1,7 @@
 """The time and a joiner's frames get through, whatever backlog a fault has left."""
 
 import pytest
+from known import known_breach
 from large_vehicles import computers, housekeeping, staggered, units, write_large
 from sketches import crash, fault, stream, write_scenario
 
@@ -10,6 +11,7 @@ BACKLOGS = {
     "urgent": (staggered(24, FC, "main", 5), 4),
     "small-urgent": (staggered(48, FC, "main", 5, size=1), 4.5),
     "small-prompt": (staggered(120, FC, "main", 10, size=1), 14),
+    "fullest-prompt": (staggered(132, FC, "main", 10, size=1), 14),
     "slower": (staggered(270, FC, "main", 50), 90),
 }
 
@@ -100,3 +102,23 @@ def test_an_heir_does_not_wait_for_a_snapshot_that_has_stopped(simulate, history
     summary = simulate(vehicle, write_scenario(tmp_path, 0.6, split, seed=seed), judged=False)
     assert summary["promises"]["recovery"]["breaches"] == 0
     assert history_of(tmp_path / "run", "--node", "unit-0", "--event", "deliver", "--from-ms", 400)
+
+
+@pytest.mark.known_failure(
+    "with gates, no timeout of a member grows with reaction_us",
+    "membership/correct-excluded",
+    "membership/correct-removed",
+    "no_silent_failure/needless-unknown",
+    "order/needless-restart",
+    "recovery/rejoin-time",
+    "timeliness/accept-time",
+    "timeliness/refused",
+)
+def test_slow_software_with_one_mailbox_excludes_nobody_without_a_fault(simulate, tmp_path):
+    exclusions = 0
+    for reaction_us in 2600, 3000, 3400, 3800:
+        head = f"hardware = {{tx_mailboxes = 1, reaction_us = {reaction_us}}}"
+        vehicle = write_large(tmp_path, 3, 1, [stream("tick", "unit-0", 20, "slow")], head, slow=100)
+        exclusions += simulate(vehicle, "--duration", 1, judged=False)["exclusions"]
+    with known_breach():
+        assert exclusions == 0
