@@ -27,7 +27,7 @@ class Body(kestrel.Plant):
     def on_step(self, span_ns):
         now = self.host.read("inertia"), self.host.read("target")
         if now != self.seen:
-            print(*now, file=open(os.environ["SEEN"], "a"))
+            print(*now, file=open(os.environ.get("SEEN", os.devnull), "a"))
             self.seen = now
         self.host.check(eval(os.environ["STABLE"], {"inertia": now[0]}) or not now[1], "it tumbles")
 kestrel.run(Body())
