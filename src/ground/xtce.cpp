@@ -116,8 +116,8 @@ class Telemetry {
       const Signal& signal = place.signal != nullptr ? *place.signal : spare;
       const pugi::xml_node entry = add_parameter(entries, stream, signal.name);
       names_[&signal] = last_name_;
-      (is_enumeration(signal) ? add_enumerated_type : add_number_type)(types_, Use::parameter, last_type(),
-                                                                       signal);
+      (is_enumeration(signal, Use::parameter) ? add_enumerated_type : add_number_type)(types_, Use::parameter,
+                                                                                       last_type(), signal);
       if (!place.in_sequence) set_apart(entry, stream, place);
     }
     names_.clear();
@@ -229,8 +229,8 @@ class Commands {
 
   pugi::xml_node add_signal(const Signal& signal) {
     const pugi::xml_node entry = add_argument(signal.name);
-    (is_enumeration(signal) ? add_enumerated_type : add_number_type)(types_, Use::argument, last_type_,
-                                                                     signal);
+    (is_enumeration(signal, Use::argument) ? add_enumerated_type : add_number_type)(types_, Use::argument,
+                                                                                    last_type_, signal);
     return entry;
   }
 

@@ -12,6 +12,7 @@ using vehicle::number_text;
 using vehicle::SignalType;
 
 constexpr int kWidestEnumeration = 8;  // bits, since it lists every value
+constexpr int kSpecialValues = 5;      // as J1939 keeps in a byte
 
 bool is_scaled(const vehicle::Signal& signal) { return signal.scale != 1 || signal.offset != 0; }
 
@@ -70,12 +71,16 @@ std::string XtceNames::take(std::string_view wanted) {
   return name;
 }
 
-// States are numbered from 0 or 1, while a number's special values lie elsewhere or stand alone.
-bool is_enumeration(const vehicle::Signal& signal) {
-  const auto labelled = std::ranges::count_if(
-      signal.labels, [](const auto& label) { return label.first >= 0 && label.first <= 2; });
-  return labelled >= std::min(signal.bits, 2) && signal.bits <= kWidestEnumeration && !is_scaled(signal) &&
-         signal.unit.empty();
+// A number's special values stand alone, or at the top of its range. A parameter must list every value, so it
+// must be narrow, and its states numbered from the start.
+bool is_enumeration(const vehicle::Signal& signal, Use use) {
+  const vehicle::SignalValue last_state =
+      use == Use::parameter ? 2 : std::max<vehicle::SignalValue>(signal.raw_range().last - kSpecialValues, 2);
+  const auto states = std::ranges::count_if(signal.labels, [&](const auto& label) {
+    return label.first <= last_state && can_list(signal, label.first);
+  });
+  return states >= std::min(signal.bits, 2) && (use == Use::argument || signal.bits <= kWidestEnumeration) &&
+         !is_scaled(signal) && signal.unit.empty();
 }
 
 void add_number_type(pugi::xml_node set, Use use, const std::string& name, const vehicle::Signal& signal) {
@@ -105,13 +110,16 @@ void add_enumerated_type(pugi::xml_node set, Use use, const std::string& name,
   const pugi::xml_node type = add_type(set, use, "Enumerated", name);
   add_encoding(type, signal);
   const pugi::xml_node list = add_element(type, "EnumerationList");
-  // A reader rejects a packet with a value that is not listed.
+  auto labels = signal.labels;
+  // A reader rejects a packet with a value that is not listed, while an operator should have only the labels.
   const auto [low, high] = signal.raw_range();
-  for (int raw = static_cast<int>(low); raw <= high; ++raw) {
-    const auto label = signal.labels.find(raw);
-    add_element(list, "Enumeration",
-                {{"value", std::to_string(raw)},
-                 {"label", label != signal.labels.end() ? label->second : fmt::format("raw {}", raw)}});
+  if (use == Use::parameter) {
+    for (auto raw = static_cast<int>(low); raw <= high; ++raw)
+      labels.try_emplace(raw, fmt::format("raw {}", raw));
+  }
+  for (const auto& [raw, label] : labels) {
+    if (can_list(signal, raw))
+      add_element(list, "Enumeration", {{"value", number_text(raw)}, {"label", label}});
   }
 }
 

@@ -25,7 +25,7 @@ class XtceNames {
 enum class Use : std::uint8_t { parameter, argument };
 
 // Its labels name states. Any other signal is a number, since no type of XTCE is both.
-bool is_enumeration(const vehicle::Signal& signal);
+bool is_enumeration(const vehicle::Signal& signal, Use use);
 
 // Each adds a type to a ParameterTypeSet or an ArgumentTypeSet.
 void add_number_type(pugi::xml_node set, Use use, const std::string& name, const vehicle::Signal& signal);

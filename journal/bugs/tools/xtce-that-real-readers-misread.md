@@ -10,7 +10,7 @@ Yamcs writes a fixed value in the byte order of the argument before it.
 **Fix.** The invariant is that *the export uses only what those readers take alike*. An enumeration lists every value of its bits. Any other signal is one number, with its labels in the description. Fixed bits that would follow a little-endian argument come before all arguments.
 The tests' reader now has both rules.
 
-**What else was tried.** Making a number of every signal whose labels leave a value out is simpler, but a mode of 8 bits with three labels then loses their names. Ranges with `maxValue` would list a wide signal, but by the tester's reading that parser knows single values.
+**What else was tried.** The first form treated arguments like parameters, and a tester saw that a key with the labels 85 and 170 then took any value. An argument lists only its labels. Making a number of every signal whose labels leave a value out is simpler, but a mode of 8 bits with three labels then loses their names. Ranges with `maxValue` would list a wide signal, but by the tester's reading that parser knows single values.
 
 **Cost.** `STREAM_SIGNAL_label` is gone, and a state of over 8 bits is a number. Neither real reader was run on the new export, since neither is in Debian or conda-forge.
 

@@ -108,6 +108,12 @@ def test_a_computer_that_was_cut_off_gives_no_stale_latest(
         assert answer.final and answer.newest >= accepts[-1]["pos"], at_ms
 
 
+def test_a_computers_latest_is_final_although_others_keep_surveying(fly):
+    programs = {name: reader("fetch_latest()", 300, gap) for name, gap in (("c0", 5), ("x", 7), ("y", 11))}
+    answers = fly(programs, [stream("rate", "imu", 2)], 20, head='hardware.adapter = "stock"')
+    assert all(len(each) > 100 and all(answer.final for answer in each) for each in answers.values())
+
+
 @pytest.mark.parametrize(
     "trouble",
     [

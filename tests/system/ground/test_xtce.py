@@ -161,6 +161,19 @@ def test_a_number_with_a_label_is_read_in_sequence_at_any_value(linked, history_
     ] and len(sent) > 10
 
 
+def test_an_argument_with_states_takes_only_those(linked):
+    signals = [
+        dict(name="key", start_bit=0, bits=8, labels={85: "safe", 170: "armed"}),
+        dict(name="count", start_bit=8, bits=8, labels={254: "error", 255: "invalid"}),
+    ]
+    xtce, _, _ = linked([stream("arm", 2, signals, ground=True)])
+    assert [one.get("label") for one in xtce.types["arm_key_Argument"].iter("Enumeration")] == [
+        "safe",
+        "armed",
+    ]
+    assert xtce.encode("arm", key="armed", count=7)[6:] == bytes([170, 7])
+
+
 def test_a_command_keeps_its_opcode_after_a_little_endian_argument(linked, history_of, tmp_path):
     signals = [
         dict(name="target", start_bit=0, bits=16, multiplexer="opcode", when=[1]),
