@@ -24,10 +24,13 @@ With it the sensors of the third vehicle are back after 25 ms, against 343.
   A sweep then found an outage of 15 ms, which costs the sensors their membership, and whose backlog kept them out for 215 ms.
 - **Urgent data** makes way only on a plan where it could take over 65% of the bus with its rounds. So Kestrel-9's attitude is as quick after an outage as it was.
   No backlog makes way in noise, or while the buses keep dying: on flickering buses that raised the restarts in 180 runs from 47 to 70.
+- **Vouches are upkeep too.** On such a plan the urgent backlog of heavy noise kept them off the bus for 18 ms, and 37 sensors gave up. So that data also waits once nothing has been confirmed for a stall.
 - **Light vehicles** are left alone: the planner works out the longest backlog, and the rule is off if that is under 50 ms.
 - **The price** is one idle gap of about 220 bit times in each 8.5 ms, for up to 200 ms, even if the missing node is dead.
 
 ## What is left
+
+Of 254 runs with one fault on vehicles at 50% to 76% load, nearly all of it in one class, four break a promise. All four are on buses that are 90% full or more without faults.
 
 At 125 kbit/s, the snapshot, rinse and requests of 60 sensors take over 200 ms even with the whole bus.
 On a bus that is over 93% full without faults, one rejoin can still cost deadlines.

@@ -27,6 +27,13 @@ def test_a_busy_vehicle_recovers_from_an_outage(simulate, history_of, tmp_path, 
     assert last and not any(line["late"] for line in last)
 
 
+def test_the_urgent_backlog_of_heavy_noise_lets_the_vouches_through(simulate, tmp_path):
+    streams = staggered(116, FC, "main", 10, size=1) + housekeeping(units(37))
+    vehicle = write_large(tmp_path, 3, 37, streams, "data_bitrate = 4_000_000", main=4.5, bulk=1000)
+    noise = fault("noise", 100, bus="both", frame_error_rate=0.9, for_ms=100)
+    assert simulate(vehicle, write_scenario(tmp_path, 0.8, noise))["exclusions"] == 0
+
+
 @pytest.mark.parametrize("period_ms", [31.4, 31.9, 33.5])
 def test_a_sensor_has_room_for_what_passes_during_a_slow_snapshot(simulate, tmp_path, period_ms):
     streams = staggered(180, units(8), "telemetry", period_ms)
