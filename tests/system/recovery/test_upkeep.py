@@ -87,7 +87,7 @@ def test_gates_that_are_too_slow_for_any_group_are_refused(kestrel, tmp_path):
     vehicle = write_large(
         tmp_path, 3, 1, [stream("tick", "unit-0", 50)], "hardware = {reaction_us = 5000}", control=100
     )
-    assert "reaction_us to 3825" in kestrel("run", vehicle, "--out", tmp_path / "run", status=2).stderr
+    assert "reaction_us to 4250" in kestrel("run", vehicle, "--out", tmp_path / "run", status=2).stderr
 
 
 @pytest.mark.parametrize("seed, mailboxes, reaction_us", [(1, 2, 600), (3, 2, 600), (1, 1, 1200)])
