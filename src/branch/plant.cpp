@@ -7,15 +7,25 @@ namespace kestrel::branch {
 
 using link::Letter;
 
+namespace {
+
+// An FMU may write where it is unpacked, so each branch needs its own.
+std::unique_ptr<fmu::Workspace> workspace_in(const std::filesystem::path& run) {
+  create_directories(run);
+  return std::make_unique<fmu::Workspace>(run);
+}
+
+}  // namespace
+
 Plant::Plant(const node::Setup& setup, const std::filesystem::path& folder)
     : declared_(setup.vehicle.plant.value()),
-      workspace_(declared_.fmu ? std::make_unique<fmu::Workspace>() : nullptr),
+      workspace_(declared_.fmu ? workspace_in(folder) : nullptr),
       program_(std::string(vehicle::kPlantName),
                workspace_ ? std::vector<std::string>{"/proc/self/exe", link::kFmuCommand, workspace_->path()}
                           : declared_.program,
                link::layout_of_plant(setup.seed), [&] {
                  ::setenv(link::plant_messages::kPlantVariable, std::getenv(link::kTreeVariable), 1);
-                 if (!workspace_) offer_folders_in(folder);
+                 offer_folders_in(folder);
                }) {
   program_.channel().send(encode(link::Welcome{.setup = setup}));
   program_.await_hello();

@@ -87,11 +87,25 @@ void Program::drop_copy() {
 
 void Program::kill() { process_ ? process_.reset() : end_copy(channel_); }
 
+// A process that it has forked may keep the socket open after its end.
+Letter Program::next_letter() {
+  constexpr std::chrono::milliseconds kEndLookPeriod{50};
+  for (auto looks = kPatience / kEndLookPeriod;; --looks) {
+    const bool has_ended = process_ && process_->has_ended();
+    try {
+      return Letter::receive(channel_, has_ended ? std::chrono::milliseconds{} : kEndLookPeriod);
+    } catch (const link::Stalled&) {
+      if (has_ended) throw link::Closed();
+      if (looks == 0) throw;
+    }
+  }
+}
+
 void Program::await_exit(const std::function<void(const Letter&)>& take) {
   std::optional<std::int64_t> status;
   try {
     while (!status) {
-      const Letter letter = Letter::receive(channel_, kPatience);
+      const Letter letter = next_letter();
       letter.kind == Letter::Kind::ended ? void(status = letter.number) : take(letter);
     }
   } catch (const link::Closed&) {

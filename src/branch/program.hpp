@@ -23,6 +23,7 @@ class Program {
 
   [[nodiscard]] link::Channel& channel() { return channel_; }
   [[nodiscard]] const os::Fd& bell() const { return bell_; }
+  [[nodiscard]] pid_t pid() const { return process_ ? process_->pid() : 0; }
   void await_hello();
 
   // The first of a branch's steps. A node must then be rung, with its old bell.
@@ -46,6 +47,8 @@ class Program {
 
   Program(std::array<link::Channel, 2> ends, const std::string& name, const std::vector<std::string>& words,
           link::Layout layout, const std::function<void()>& prepare);
+
+  link::Letter next_letter();
 
   link::Channel channel_;
   os::Fd bell_;

@@ -1,6 +1,10 @@
 #include "branch/tree.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <fstream>
 
 #include "verify/disk_log.hpp"
 
@@ -18,6 +22,9 @@ link::Media blank_media(const vehicle::Vehicle& vehicle) {
   return media;
 }
 
+// Meanwhile, a process that a program has started and left becomes this one's child.
+void adopt_orphans(bool wanted) { ::prctl(PR_SET_CHILD_SUBREAPER, wanted ? 1 : 0); }
+
 }  // namespace
 
 Tree::Tree(sim::Job job, const deploy::Deployment& deployment, const Options& options)
@@ -34,6 +41,7 @@ Tree::Tree(sim::Job job, const deploy::Deployment& deployment, const Options& op
                    .plant = plant_.get(),
                    .on_mark = options.on_mark}) {
   if (!options.programs_root.empty()) mirror_.emplace(options.programs_root);
+  adopt_orphans(true);
   simulation_.begin();
 }
 
@@ -46,8 +54,20 @@ std::vector<std::pair<std::string_view, Program*>> Tree::programs() {
   return all;
 }
 
+bool Tree::has_orphans() {
+  std::set<pid_t> own;
+  for (const auto& [name, program] : programs()) own.insert(program->pid());
+  std::ifstream children(fmt::format("/proc/self/task/{}/children", ::getpid()));
+  for (pid_t child = 0; children >> child;) {
+    if (!own.contains(child) && ::waitpid(child, nullptr, WNOHANG) == 0) return true;
+  }
+  return false;
+}
+
 std::string Tree::sprout() {
   if (!mirror_) return "";
+  if (has_orphans()) return "a program has left another process running";
+  adopt_orphans(false);
   try {
     mirror_->put_up();
   } catch (const Uncopyable& obstacle) {
@@ -74,6 +94,7 @@ void Tree::prune() {
   for (const auto& [name, program] : programs()) program->drop_copy();
   crew_.take_back_board();
   mirror_->take_down();
+  adopt_orphans(true);
 }
 
 verify::Verdict Tree::finish(const vehicle::Scenario& scenario) {

@@ -45,6 +45,8 @@ class Tree {
  private:
   // By their names.
   [[nodiscard]] std::vector<std::pair<std::string_view, Program*>> programs();
+  // All branches would share them.
+  [[nodiscard]] bool has_orphans();
 
   sim::Job job_;
   node::Setup setup_;

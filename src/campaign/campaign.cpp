@@ -8,6 +8,7 @@
 #include "analysis/admission.hpp"
 #include "campaign/program_trial.hpp"
 #include "os/held_folder.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::campaign {
 
@@ -71,6 +72,13 @@ class HeadStart {
   std::map<std::string, std::vector<ReportOptions::Rank>> begun_;  // by check
 };
 
+// As if the batch had been flown at one go.
+Tally joined(Tally begun, const Tally& rest) {
+  begun += rest;
+  std::ranges::stable_sort(begun.failures, {}, &Failure::run);
+  return begun;
+}
+
 }  // namespace
 
 Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& folder,
@@ -101,23 +109,34 @@ Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& f
     return result.at("runs") == end - first;
   };
   std::vector<std::uint64_t> pending;
+  RunSet finished;  // of those batches
   for (const auto& [batch, result] : ledger.results()) {
-    if (!is_whole(batch, result)) pending.push_back(batch);
+    if (is_whole(batch, result)) continue;
+    pending.push_back(batch);
+    finished += result.at("finished").get<RunSet>();
   }
   pending.insert(pending.end(), ledger.pending().begin(), ledger.pending().end());
   std::size_t whole = 0;
   const Deadline deadline = options.workforce.deadline;
+  if (deadline && !pending.empty() && !ledger.damaged().empty()) {
+    throw vehicle::InputError(fmt::format(
+        "{} is damaged, and may have held a failure that --minutes would leave no time to find again; leave "
+        "that option out, or choose another --out",
+        ledger.damaged().front()));
+  }
   Pace pace(pending.size());
   std::optional<HeadStart> head_start;
   if (options.workforce.pool && pending.size() >= HeadStart::kLeastBatches)
     head_start.emplace(suite, options, folder);
-  const auto on_batch = [&](std::uint64_t batch, const Json& result) {
+  const auto on_batch = [&](std::uint64_t batch, const Json& flown) {
     held.require_in_place();
-    refuse_if_changed(result.at("changed_program"));
+    refuse_if_changed(flown.at("changed_program"));
+    const auto begun = ledger.results().find(batch);
+    const Json result = begun == ledger.results().end() ? flown : Json(joined(begun->second, flown));
     is_whole(batch, result) ? ledger.record(batch, result) : ledger.record_cut_short(batch, result);
     whole += is_whole(batch, result) ? 1 : 0;
     if (head_start) head_start->follow(ledger.results());
-    sum += result;
+    sum += flown;
     const auto now = std::chrono::steady_clock::now();
     if (++batches < pending.size() && now - shown < period) return;
     shown = now;
@@ -128,7 +147,7 @@ Tally run_shard(Suite& suite, shard::Shard shard, const std::filesystem::path& f
                sum.failed_runs, sum.hours(), Seconds(now - began).count(),
                deadline ? "" : pace.time_left(pending.size() - batches));
   };
-  options.workforce.run_batches(suite, standing, pending, folder, on_batch);
+  options.workforce.run_batches(suite, standing, pending, finished, folder, on_batch);
   if (whole < pending.size()) ledger.record_time_up();
   return sum_of(ledger.results());
 }

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "campaign/family_flier.hpp"
 #include "campaign/shrink.hpp"
@@ -20,6 +22,30 @@ namespace {
 
 constexpr Allowance kShrinking{.runs = 200, .steps = 10'000'000};
 
+// Without its times, counts and bytes, which change as a run shrinks, or its paths, which differ on a pool.
+std::vector<std::string> gist_of(const std::string& what) {
+  std::vector<std::string> gist;
+  std::istringstream words(what);
+  for (std::string word; words >> word;) {
+    if (word.find('/') != std::string::npos) continue;
+    std::ranges::replace_if(
+        word, [](unsigned char letter) { return std::ispunct(letter) != 0; }, ' ');
+    std::istringstream parts(word);
+    for (std::string part; parts >> part;) {
+      const bool is_hex =
+          std::ranges::all_of(part, [](unsigned char one) { return std::isxdigit(one) != 0; });
+      if (!is_hex && std::isdigit(static_cast<unsigned char>(part.front())) == 0) gist.push_back(part);
+    }
+  }
+  return gist;
+}
+
+// All the checks of all programs are one group, so their words must tell them apart.
+bool is_same_failure(const Failure& one, const Failure& other) {
+  return one.group() == other.group() &&
+         (one.promise != kProgram || gist_of(one.what) == gist_of(other.what));
+}
+
 // Gives the smallest job, and how that fails.
 std::pair<sim::Job, std::string> shrunk(const Suite& suite, const Failure& failure, const sim::Job& drawn,
                                         const std::function<Tally(const sim::Job&)>& fly) {
@@ -33,7 +59,7 @@ std::pair<sim::Job, std::string> shrunk(const Suite& suite, const Failure& failu
     for (const Failure& found : trial.failures) {
       if (*drawn_in_scope && !suite.in_scope(trial)) break;
       if (found.check == "hang") rerun.steps = kShrinking.steps;
-      if (found.group() != failure.group()) continue;
+      if (!is_same_failure(found, failure)) continue;
       what = found.what;
       rerun.failed_at = Nanos{found.at_ns};
     }
@@ -63,7 +89,7 @@ std::optional<std::pair<sim::Job, std::string>> shrunk_by_branches(const Suite& 
   };
   const sim::Job job = shrunk(suite, failure, drawn, fly).first;
   for (const Failure& found : suite.trial(job, scratch).failures) {
-    if (found.group() == failure.group()) return std::pair(job, found.what);
+    if (is_same_failure(found, failure)) return std::pair(job, found.what);
   }
   return std::nullopt;
 }

@@ -48,9 +48,10 @@ struct Family::Line {
   }
 };
 
-Family::Family(std::uint64_t first_seed, const sim::Job& base, const Kinds& kinds,
+Family::Family(std::uint64_t witness, const sim::Job& base, const Kinds& kinds,
                std::optional<vehicle::Proof> limits, Flier& flier)
-    : first_seed_(first_seed),
+    : witness_(witness),
+      first_seed_(first_seed_of(witness)),
       base_(base),
       kinds_(kinds),
       limits_(limits),
@@ -74,6 +75,11 @@ std::map<std::uint64_t, Family::Flight> Family::fly(const RunSet& seeds, const s
   for (std::uint64_t number = 0; number < kLines; ++number) lines.emplace_back(*this, number);
   lines.sort([](const Line& one, const Line& other) { return one.parting < other.parting; });
   std::map<std::uint64_t, Flight> flights;
+  if (rehearsal_.failed_runs != 0 && seeds.contains(witness_)) {
+    flier_.fly(base_, 0ns, witness_);  // for what its programs write
+    flights[witness_] = {base_, rehearsal_};
+    flights[witness_].tally.moments = {};
+  }
   for (Line& line : lines) {
     const auto has_wanted_runs = [&] {
       for (std::uint64_t run = 0; run < line.fresh.size(); ++run) {
@@ -83,14 +89,14 @@ std::map<std::uint64_t, Family::Flight> Family::fly(const RunSet& seeds, const s
     };
     while (has_wanted_runs() && (flights.empty() || go_on())) {
       const std::uint64_t seed = line.next_seed;
-      Flight flight = fly_next(line, seeds.contains(seed));
-      if (seeds.contains(seed)) flights[seed] = std::move(flight);
+      std::optional<Flight> flight = fly_next(line, seeds.contains(seed));
+      if (flight && seeds.contains(seed)) flights[seed] = std::move(*flight);
     }
   }
   return flights;
 }
 
-Family::Flight Family::fly_next(Line& line, bool is_wanted) {
+std::optional<Family::Flight> Family::fly_next(Line& line, bool is_wanted) {
   const std::uint64_t seed = std::exchange(line.next_seed, line.next_seed + kLines);
   AimedFaults faults = line.fresh.front();
   line.fresh.pop_front();
@@ -99,8 +105,7 @@ Family::Flight Family::fly_next(Line& line, bool is_wanted) {
     faults = line.draw.after(lead->faults, one_of(lead->moments, line.random));
     name = lead->name;
   }
-  // Faults could hide a failure that needs none.
-  if (seed == first_seed_ && rehearsal_.failed_runs != 0) faults = {{}, {}, base_.scenario.duration};
+  if (seed == witness_ && rehearsal_.failed_runs != 0) return std::nullopt;
 
   Flight flight{base_, {}};
   vehicle::Scenario& scenario = flight.job.scenario;
@@ -121,7 +126,7 @@ Family::Flight Family::fly_next(Line& line, bool is_wanted) {
     tally.around[name].failed_runs = tally.failed_runs;
   }
   // Its end is no proof that the trigger would not have fired.
-  if (scenario.duration != base_.scenario.duration) tally.unfired_runs = rehearsal_.unfired_runs;
+  if (scenario.duration != base_.scenario.duration && rehearsal_.unfired_runs == 0) tally.unfired_runs = 0;
   const Moments found = new_among(std::exchange(tally.moments, {}), faults.start());
   if (tally.failed_runs != 0 || faults.spare.empty()) return flight;
   for (const auto& [mark, times] : found)

@@ -31,8 +31,9 @@ class Family {
     Tally tally;
   };
 
-  // Flies the rehearsal, which is `base` as it is.
-  Family(std::uint64_t first_seed, const sim::Job& base, const Kinds& kinds,
+  // Flies the rehearsal, which is `base` as it is. `witness` is the first of its seeds that the campaign has.
+  // If the rehearsal fails, that is this seed's run, since faults or an early end could hide the failure.
+  Family(std::uint64_t witness, const sim::Job& base, const Kinds& kinds,
          std::optional<vehicle::Proof> limits, Flier& flier);
 
   // Those seeds, which must be its own, for as long as `go_on` says. It flies one at least.
@@ -52,9 +53,11 @@ class Family {
   struct Line;
 
   [[nodiscard]] Aim aim_of(std::uint64_t line, vehicle::Random& random) const;
-  Flight fly_next(Line& line, bool is_wanted);
+  // Empty for the witness of a failed rehearsal.
+  std::optional<Flight> fly_next(Line& line, bool is_wanted);
   [[nodiscard]] Moments new_among(Moments moments, Nanos from) const;
 
+  std::uint64_t witness_;
   std::uint64_t first_seed_;
   const sim::Job& base_;
   const Kinds& kinds_;

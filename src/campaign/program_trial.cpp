@@ -13,6 +13,16 @@ namespace kestrel::campaign {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+fs::path make_folder(const fs::path& under, std::string_view prefix) {
+  std::string folder = absolute(under) / fmt::format("{}XXXXXX", prefix);
+  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, under.c_str());
+  return folder;
+}
+
+}  // namespace
+
 bool has_programs(const vehicle::Vehicle& vehicle) {
   return vehicle.plant || vehicle.programmed_nodes() != 0;
 }
@@ -33,14 +43,16 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   return earlier;
 }
 
-fs::path make_run_folder(const fs::path& scratch) {
-  std::string folder = absolute(scratch) / fmt::format("{}XXXXXX", kRunPrefix);
-  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.c_str());
-  return folder;
-}
+fs::path make_run_folder(const fs::path& scratch) { return make_folder(scratch, kRunPrefix); }
 
 void remove_run_folder(const fs::path& folder) {
   std::error_code left;  // for the next campaign to remove
+  remove_all(folder, left);
+  if (left != std::errc::permission_denied) return;
+  // A program has closed a folder to its owner.
+  for (fs::recursive_directory_iterator next(folder, left); next != end(next); next.increment(left)) {
+    if (is_directory(next->symlink_status(left))) permissions(*next, fs::perms::owner_all, left);
+  }
   remove_all(folder, left);
 }
 
@@ -60,6 +72,14 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
   const fs::path outputs = scratch.outputs.empty() ? "" : absolute(scratch.outputs);
   if (has_programs(job.vehicle))
     copy.emplace(folder / kWorkingFolder, programs_in(job.vehicle), shard::WorkingCopy::Options{});
+  // As a branch has. It is not in the run's folder, whose path may be too long for a socket's.
+  std::error_code none;
+  const fs::path shared_tmp = copy ? fs::temp_directory_path(none) : "";
+  const fs::path tmp = shared_tmp.empty() || ::access(shared_tmp.c_str(), W_OK) != 0
+                           ? ""
+                           : make_folder(shared_tmp, "kestrel-");
+  const std::shared_ptr<void> tmp_removed(nullptr, [&](void*) { remove_run_folder(tmp); });
+  if (!tmp.empty()) ::setenv("TMPDIR", tmp.c_str(), 1);
   if (earlier) {
     options.nodes = sim::Nodes::in_process;
     sim::run(*earlier, options);  // the resumed run's verdict covers it

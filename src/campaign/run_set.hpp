@@ -19,6 +19,7 @@ class RunSet {
   RunSet& operator+=(const RunSet& other);
   [[nodiscard]] RunSet shifted(std::uint64_t by) const;
   [[nodiscard]] RunSet common_with(const RunSet& other) const;
+  [[nodiscard]] std::uint64_t first() const { return lasts_.begin()->first; }  // of a set that has any
   [[nodiscard]] bool contains(std::uint64_t number) const;
   [[nodiscard]] std::uint64_t size() const;
   void for_each(const auto& visit) const {

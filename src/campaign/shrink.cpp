@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "campaign/program_trial.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -21,10 +23,13 @@ bool remove_node(sim::Job& job, NodeId node) {
     if (stream.sender == node) return false;
     if (stream.sender > node) --stream.sender;
   }
+  const auto without_it = [&](NodeSet nodes) { return (nodes & below) | (nodes >> 1 & ~below); };
+  for (vehicle::State& state : vehicle.states)
+    state.replicas = without_it(state.replicas);  // each is a sender
   for (Fault& fault : job.scenario.faults) {
     if (fault.node == node || fault.nodes == only(node)) return false;
     if (fault.node > node && fault.node < kMaxNodes) --fault.node;
-    fault.nodes = (fault.nodes & below) | (fault.nodes >> 1 & ~below);
+    fault.nodes = without_it(fault.nodes);
     const NodeSet cabled = fault.bus == vehicle::BusChoice::link ? vehicle.computers() : vehicle.all_nodes();
     if (fault.kind == vehicle::FaultKind::split &&
         ((fault.nodes & cabled) == 0 || (cabled & ~fault.nodes) == 0))
@@ -33,26 +38,56 @@ bool remove_node(sim::Job& job, NodeId node) {
   return vehicle.nodes.size() >= 3 && std::popcount(vehicle.computers()) > 2 * vehicle.bound.crashes;
 }
 
+// A program may rightly fail without a command that it was meant to get, so those stay.
 void remove_faults(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
-  job.scenario.faults.erase(job.scenario.faults.begin() + first, job.scenario.faults.begin() + end);
+  std::vector<Fault>& faults = job.scenario.faults;
+  const auto may_go = [&](const Fault& one) {
+    return one.kind != vehicle::FaultKind::send || !has_programs(job.vehicle) ||
+           one.at > job.scenario.duration;
+  };
+  faults.erase(std::remove_if(faults.begin() + first, faults.begin() + end, may_go), faults.begin() + end);
 }
 
 // A chain goes with any of its streams, and so does a send.
-void remove_streams(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
+void remove_stream(sim::Job& job, StreamId gone) {
   vehicle::Vehicle& vehicle = job.vehicle;
-  vehicle.streams.erase(vehicle.streams.begin() + first, vehicle.streams.begin() + end);
-  std::erase_if(vehicle.chains, [&](const vehicle::Chain& chain) {
-    return std::ranges::any_of(chain.streams, [&](StreamId id) { return first <= id && id < end; });
-  });
-  for (vehicle::Chain& chain : vehicle.chains) {
-    for (StreamId& id : chain.streams) id = static_cast<StreamId>(id < end ? id : id - (end - first));
+  const auto renumber = [&](StreamId& id) { id = static_cast<StreamId>(id > gone ? id - 1 : id); };
+  vehicle.streams.erase(vehicle.streams.begin() + gone);
+  std::erase_if(vehicle.chains,
+                [&](const vehicle::Chain& chain) { return std::ranges::count(chain.streams, gone) != 0; });
+  for (vehicle::Chain& chain : vehicle.chains) std::ranges::for_each(chain.streams, renumber);
+  for (vehicle::State& state : vehicle.states) {
+    std::ranges::for_each(state.inputs, renumber);
+    renumber(state.first_stream);
   }
-  std::erase_if(job.scenario.faults, [&](const Fault& one) {
-    return one.kind == vehicle::FaultKind::send && first <= one.stream && one.stream < end;
-  });
-  for (Fault& one : job.scenario.faults) {
-    if (one.stream >= end) one.stream -= end - first;
+  std::erase_if(job.scenario.faults,
+                [&](const Fault& one) { return one.kind == vehicle::FaultKind::send && one.stream == gone; });
+  for (Fault& one : job.scenario.faults) renumber(one.stream);
+}
+
+// But for those that a state needs.
+void remove_streams(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
+  for (auto id = static_cast<StreamId>(end); id-- > first;) {
+    const auto needs_it = [&](const vehicle::State& one) { return one.has_input(id) || one.has_stream(id); };
+    if (std::ranges::none_of(job.vehicle.states, needs_it)) remove_stream(job, id);
   }
+}
+
+void remove_states(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
+  while (end-- > first) {
+    const vehicle::State state = job.vehicle.states[end];
+    job.vehicle.states.erase(job.vehicle.states.begin() + end);
+    for (auto id = static_cast<StreamId>(job.vehicle.streams.size()); id-- > 0;) {
+      if (state.has_stream(id)) remove_stream(job, id);
+    }
+  }
+}
+
+// A state's own streams follow from the rest of the file, and the saved run must be the one that was tried.
+bool reads_back(const vehicle::Vehicle& vehicle) try {
+  return vehicle::parse_vehicle(to_toml(vehicle)) == vehicle;
+} catch (const vehicle::InputError&) {
+  return false;
 }
 
 class Shrinker {
@@ -69,12 +104,12 @@ class Shrinker {
       simplify_faults();
       name_victims();
       // These may need any of its streams and nodes.
-      if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty() || !best_.vehicle.states.empty())
-        continue;
+      if (has_programs(best_.vehicle) || !best_.vehicle.segments.empty()) continue;
       const auto follows_submit = [](const Fault& one) {
         return one.after && one.after->kind == vehicle::Trigger::Kind::submit;
       };
       if (std::ranges::any_of(best_.scenario.faults, follows_submit)) continue;
+      thin_out(best_.vehicle.states, remove_states);
       thin_out(best_.vehicle.streams, remove_streams);
       remove_nodes();
     } while (progress_);
@@ -92,7 +127,8 @@ class Shrinker {
 
   bool keep_if_it_fails(sim::Job candidate) {
     const bool same = candidate.vehicle == best_.vehicle && candidate.scenario == best_.scenario;
-    if (same) return false;
+    const bool has_new_states = !candidate.vehicle.states.empty() && candidate.vehicle != best_.vehicle;
+    if (same || (has_new_states && !reads_back(candidate.vehicle))) return false;
     const auto at = rerun(candidate);
     if (!at) return false;
     failed_at_ = *at;

@@ -99,9 +99,10 @@ class Suite {
   [[nodiscard]] std::string name_of_batch(std::uint64_t batch) const;
   // Empty unless all runs have one vehicle. Throws InputError if they are to keep to a [proof] that fails.
   [[nodiscard]] std::optional<Standing> common_standing() const;
-  // After the deadline it starts no run but its first.
+  // Its runs that are not `finished`. After the deadline it starts none but the first.
   [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
-                                const std::filesystem::path& scratch, Deadline deadline = {}) const;
+                                const std::filesystem::path& scratch, Deadline deadline = {},
+                                const RunSet& finished = {}) const;
   // The first, and the one after the last.
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> runs_of(std::uint64_t batch) const;
   // The seed whose values of --vary that run has.
@@ -131,11 +132,10 @@ class Suite {
   // By run, each with its trial.
   using Flown = std::map<std::uint64_t, Drawn>;
   // Runs of one family. With `outputs`, what their programs write is kept.
-  [[nodiscard]] Flown fly_aimed(std::uint64_t first, std::uint64_t end, const std::filesystem::path& scratch,
-                                bool outputs, Deadline deadline) const;
+  [[nodiscard]] Flown fly_aimed(const RunSet& runs, const std::filesystem::path& scratch, bool outputs,
+                                Deadline deadline) const;
   // The first of those runs, or all if they are aimed. No program's file was written meanwhile.
-  [[nodiscard]] Flown fly(std::uint64_t first, std::uint64_t end, const std::filesystem::path& scratch,
-                          Deadline deadline) const;
+  [[nodiscard]] Flown fly(const RunSet& runs, const std::filesystem::path& scratch, Deadline deadline) const;
   [[nodiscard]] Tally tally_of(std::uint64_t run, const Drawn& drawn,
                                const std::optional<Standing>& common) const;
   // How many runs the first batch lacks.

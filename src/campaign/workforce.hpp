@@ -19,9 +19,11 @@ struct Workforce {
   mutable std::optional<pool::Rehearsal> rehearsal{};
   mutable std::map<std::string, pool::Finding> findings{};  // by the runs' names
 
-  // `done` gets each batch's Tally once, in any order. At the deadline some are cut short or left out.
+  // `done` gets each batch's Tally once, in any order, of its runs that are not `finished`. At the deadline
+  // some are cut short or left out.
   void run_batches(const Suite& suite, const std::optional<Standing>& common,
-                   std::span<const std::uint64_t> batches, const std::filesystem::path& scratch,
+                   std::span<const std::uint64_t> batches, const RunSet& finished,
+                   const std::filesystem::path& scratch,
                    const std::function<void(std::uint64_t, const Json&)>& done) const;
   [[nodiscard]] std::vector<Example> make_examples(const Suite& suite, std::span<const Failure> failures,
                                                    bool as_drawn, const std::filesystem::path& scratch) const;

@@ -29,8 +29,8 @@ namespace {
 
 }  // namespace
 
-Workspace::Workspace()
-    : path_(std::filesystem::absolute(std::filesystem::temp_directory_path()) / "kestrel-fmu-XXXXXX") {
+Workspace::Workspace(const std::filesystem::path& under)
+    : path_(std::filesystem::absolute(under) / "kestrel-fmu-XXXXXX") {
   os::checked(::mkdtemp(path_.data()) != nullptr ? 0 : -1, path_.c_str());
 }
 

@@ -9,7 +9,7 @@ namespace kestrel::fmu {
 // A temporary folder to unpack an FMU in. The parent of that process keeps it, so that a kill leaves nothing.
 class Workspace {
  public:
-  Workspace();
+  explicit Workspace(const std::filesystem::path& under = std::filesystem::temp_directory_path());
   Workspace(const Workspace&) = delete;
   Workspace& operator=(const Workspace&) = delete;
   ~Workspace();

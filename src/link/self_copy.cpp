@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -46,6 +47,31 @@ bool is_sqlite(int descriptor) {
   return ::pread(descriptor, head.data(), head.size(), 0) > 0 && std::ranges::equal(head, kMagic);
 }
 
+bool holds_lock(int descriptor) {
+  std::ifstream about("/proc/self/fdinfo/" + std::to_string(descriptor));
+  for (std::string line; std::getline(about, line);) {
+    if (line.starts_with("lock:")) return true;
+  }
+  return false;
+}
+
+// A fork has none of them.
+bool has_timers() {
+  for (const auto clock : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) {
+    itimerval timer{};
+    if (::getitimer(clock, &timer) == 0 && timerisset(&timer.it_value)) return true;
+  }
+  return std::ifstream("/proc/self/timers").peek() != EOF;
+}
+
+// Nor these.
+bool has_pending_signals() {
+  sigset_t pending{};
+  ::sigpending(&pending);
+  ::sigdelset(&pending, SIGCHLD);  // which an earlier copy may have left
+  return ::sigisemptyset(&pending) == 0;
+}
+
 // Returns the obstacle.
 std::string list_files(std::span<const int> own, const fs::path& moved, OpenFiles& files) {
   const std::vector<fs::path> links(fs::directory_iterator("/proc/self/fd"), {});
@@ -61,6 +87,7 @@ std::string list_files(std::span<const int> own, const fs::path& moved, OpenFile
       if (!is_under(path, moved)) return "has a file open for writing that is not its run's own";
       if (is_sqlite(descriptor)) return "has an SQLite database open";
     }
+    if (holds_lock(descriptor)) return "holds a lock on a file";
     const auto same = std::ranges::find_if(files, [&](const OpenFile& file) {
       return file.path == path && S_ISREG(status.st_mode) && share_offset(descriptor, file.descriptors[0]);
     });
@@ -105,6 +132,8 @@ SelfCopy copy_self(std::span<const int> own, const fs::path& moved, const fs::pa
     return {-1, std::move(obstacle)};
   if (has_children()) return {-1, "has started another process"};
   if (shares_memory(moved)) return {-1, "has shared memory"};
+  if (has_timers()) return {-1, "has a timer of the operating system's"};
+  if (has_pending_signals()) return {-1, "has a signal waiting"};
   const pid_t parent = ::getpid();
   // Not Python's own fork, whose handlers would seed `random` anew.
   const pid_t pid = os::checked(::fork(), "fork");

@@ -62,6 +62,8 @@ void obey_copy(const Letter& letter, Channel& channel, std::vector<int> own) {
   std::array<pollfd, 2> ends{{{child.descriptor(), POLLIN, 0}, {to_branch.fd(), POLLRDHUP, 0}}};
   TEMP_FAILURE_RETRY(::poll(ends.data(), ends.size(), -1));
   child.kill();
+  // To close it would not do, since a process that the copy has forked may have it too.
+  const std::shared_ptr<void> hung_up(nullptr, [&](void*) { ::shutdown(to_branch.fd(), SHUT_RDWR); });
   try {
     Letter{Kind::ended, child.wait()}.send(to_branch);
   } catch (const LinkError&) {

@@ -67,19 +67,29 @@ Finding compare(const Job& job, const Flights& flights) {
     // The programs may have made that change themselves.
     return {differs, fmt::format("{}, and {}", change, contrast(own, pooled)), true};
   }
-  const Trace rehearsed = flights.rehearse_again();
-  if (job.rehearsal.failures_repeat && rehearsed.failures != job.rehearsal.trace.failures)
-    return {unknown, "what your programs read on this machine has changed since the job was submitted"};
-  const Finding difference{differs,
-                           fmt::format("{} flies it otherwise than this machine: {}. {}", flights.machine,
-                                       contrast(own, pooled), kAdvice),
-                           !own.failures.empty()};
-  if (pooled.failures.empty() && !fails_alike) return difference;
-  if (fails_alike && rehearsed.history != job.rehearsal.trace.history) return {unknown, kNoRepeat};
-  const auto repeats = [&](const Trace& first, const Fly& again) {
-    return fails_alike ? again() == first : again().failures == first.failures;
+  const auto difference = [&](const Trace& here) {
+    return Finding{differs,
+                   fmt::format("{} flies it otherwise than this machine: {}. {}", flights.machine,
+                               contrast(here, pooled), kAdvice),
+                   !here.failures.empty()};
   };
-  if (repeats(own, flights.own_again) && repeats(pooled, flights.pooled_again)) return difference;
+  // Whatever else is in doubt, what has failed here does not pass.
+  const auto fails_only_here = [&](const Trace& here) {
+    return pooled.failures.empty() && !here.failures.empty();
+  };
+  if (fails_only_here(own)) return difference(own);
+  const Trace rehearsed = flights.rehearse_again();
+  if (job.rehearsal.failures_repeat && rehearsed.failures != job.rehearsal.trace.failures) {
+    if (fails_only_here(rehearsed)) return difference(rehearsed);
+    return {unknown, "what your programs read on this machine has changed since the job was submitted"};
+  }
+  if (fails_alike && rehearsed.history != job.rehearsal.trace.history) return {unknown, kNoRepeat};
+  const auto repeats = [&](const Trace& first, const Trace& again) {
+    return fails_alike ? again == first : again.failures == first.failures;
+  };
+  const Trace own_again = flights.own_again();
+  if (fails_only_here(own_again)) return difference(own_again);
+  if (repeats(own, own_again) && repeats(pooled, flights.pooled_again())) return difference(own);
   return {unknown, kNoRepeat};
 }
 

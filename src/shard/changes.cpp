@@ -38,7 +38,10 @@ struct Change {
 };
 
 void copy_change(const Change& change, const fs::path& place) {
+  const bool is_closed = (change.status.st_mode & S_IRUSR) == 0;
+  if (is_closed) ::chmod(change.file.c_str(), change.status.st_mode | S_IRUSR);
   const os::Fd file(os::checked(::open(change.file.c_str(), O_RDONLY | O_CLOEXEC), change.file.c_str()));
+  if (is_closed) ::chmod(change.file.c_str(), change.status.st_mode);
   os::copy_file(file, change.status, place);
 }
 

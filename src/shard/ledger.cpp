@@ -1,6 +1,7 @@
 #include "shard/ledger.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <charconv>
@@ -51,6 +52,19 @@ Header header_of(const Json& line, const fs::path& path) {
           line.value("resumes", Resumes{})};
 }
 
+// A line's last field is a checksum of what comes before, since a wrong digit leaves it good JSON.
+constexpr std::string_view kSumKey = R"(,"sum":")";
+
+std::string sealed(std::string_view open_line) {
+  return fmt::format(R"({}{}{:08x}"}})", open_line, kSumKey, XXH32(open_line.data(), open_line.size(), 0));
+}
+
+// Up to 0.8.0, lines had none.
+bool has_wrong_sum(std::string_view text) {
+  const std::size_t sum = text.rfind(kSumKey);
+  return sum != std::string_view::npos && !text.starts_with(sealed(text.substr(0, sum)));
+}
+
 // Each line stands by itself, so a damaged one costs only its own item.
 Contents read_ledger(const fs::path& path, bool header_only = false) {
   Contents contents;
@@ -61,7 +75,7 @@ Contents read_ledger(const fs::path& path, bool header_only = false) {
       ++number;
       if (!input.eof()) contents.ended_bytes += text.size() + 1;
       Json line = Json::parse(text, nullptr, false);
-      if (line.is_discarded()) {
+      if (line.is_discarded() || has_wrong_sum(text)) {
         // The last line may still be being written.
         if (!input.eof() && text.find_first_not_of(" \t\r") != std::string::npos)
           contents.damaged.push_back(fmt::format("{}:{}", path.string(), number));
@@ -215,6 +229,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);
   Contents contents = read_ledger(path_);
   results_ = std::move(contents.results);
+  damaged_ = std::move(contents.damaged);
   if (!contents.header) {
     append({{"version", kVersion},
             {"kind", job.kind},
@@ -241,7 +256,9 @@ void Ledger::record_cut_short(std::uint64_t item, const Json& result) {
 
 // No sync: a result lost with the machine is only computed again.
 void Ledger::append(const Json& line) {
-  const std::string text = line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  std::string text = line.dump(-1, ' ', false, Json::error_handler_t::replace);
+  text.pop_back();
+  text = sealed(text) + '\n';
   if (std::fputs(text.c_str(), file_.get()) < 0 || std::fflush(file_.get()) != 0) {
     throw InputError(fmt::format("{}: {}", path_.string(), std::strerror(errno)));
   }
@@ -256,13 +273,15 @@ Merged merge(std::span<const fs::path> folders) {
   for (const fs::path& folder : folders) {
     for (const fs::path& path : ledgers_in(folder)) {
       Contents contents = read_ledger(path);
+      // It cannot be known whether a damaged line was one of those that there was no time for.
+      const bool is_excused = contents.time_up && contents.damaged.empty();
       std::ranges::move(contents.damaged, std::back_inserter(merged.damaged));
       if (!contents.header) continue;
       if (!first) first = contents.header;
       expect_same(*contents.header, *first, path);
       if (std::cmp_less_equal(contents.header->shard.index, first->job.items))  // or it has no items
         resumed.emplace_back(contents.header->shard, contents.header->resumes);
-      if (contents.time_up) out_of_time.insert(contents.header->shard.index);
+      if (is_excused) out_of_time.insert(contents.header->shard.index);
       finished.merge(contents.finished);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {

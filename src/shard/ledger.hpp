@@ -70,10 +70,13 @@ class Ledger {
   [[nodiscard]] bool ran_before() const { return ran_before_; }
   // The results that it then had, if it has discarded them.
   [[nodiscard]] const std::map<std::uint64_t, Json>& discarded() const { return discarded_; }
+  // As in Merged, when it was opened.
+  [[nodiscard]] const std::vector<std::string>& damaged() const { return damaged_; }
   void record(std::uint64_t item, const Json& result);
   // Of an item that failed, and was then cut short. It is not run afresh, but its shard stays unfinished.
   void record_cut_short(std::uint64_t item, const Json& result);
-  // The shard has had all the time that it was given, so merge() does not miss the rest.
+  // The shard has had all the time that it was given, so merge() does not miss the rest, unless a line is
+  // damaged.
   void record_time_up() { append({{"time_up", true}}); }
 
  private:
@@ -86,6 +89,7 @@ class Ledger {
   std::vector<std::uint64_t> pending_;
   std::map<std::uint64_t, Json> results_;
   std::map<std::uint64_t, Json> discarded_;
+  std::vector<std::string> damaged_;
 };
 
 struct Merged {

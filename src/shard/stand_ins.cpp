@@ -56,7 +56,12 @@ bool StandIns::make_circles() const {
   return works;
 }
 
-void StandIns::make(const fs::path& place) const { create_symlink(folder_ / kCircle, place); }
+void StandIns::make(const fs::path& place) {
+  // It needs a link of its own that can be stamped.
+  const fs::path way = is_in_memory_ ? folder_ / std::to_string(made_++) : folder_;
+  if (is_in_memory_) fs::create_symlink(".", way);
+  create_symlink(way / kCircle, place);
+}
 
 bool StandIns::were_used() const {
   return was_followed(folder_ / kCircle) && !was_followed(folder_ / kBaitsCircle);
@@ -64,10 +69,14 @@ bool StandIns::were_used() const {
 
 bool StandIns::is_one(const fs::path& target) { return target.is_absolute() && target.filename() == kCircle; }
 
-bool StandIns::seems_used(const fs::path& link) {
+bool StandIns::seems_used(const fs::path& link) const {
   struct stat status {};
-  return ::lstat(link.c_str(), &status) == 0 && S_ISLNK(status.st_mode) &&
-         os::nanoseconds_in(status.st_atim) != os::nanoseconds_in(status.st_mtim);
+  if (::lstat(link.c_str(), &status) != 0) return false;  // first, since to read a link stamps it too
+  std::error_code no_link;
+  const fs::path target = read_symlink(link, no_link);
+  if (!is_one(target)) return false;
+  if (is_in_memory_) status = os::status_of(target.parent_path());
+  return os::nanoseconds_in(status.st_atim) != os::nanoseconds_in(status.st_mtim);
 }
 
 }  // namespace kestrel::shard

@@ -14,20 +14,21 @@ class StandIns {
   StandIns& operator=(const StandIns&) = delete;
   ~StandIns();
 
-  void make(const std::filesystem::path& place) const;
+  void make(const std::filesystem::path& place);
   // It cannot tell once something else, such as a backup, has gone through all the folders.
   [[nodiscard]] bool were_used() const;
 
   // From a link's target.
   static bool is_one(const std::filesystem::path& target);
-  // Good enough to name one, once were_used().
-  static bool seems_used(const std::filesystem::path& link);
+  // Good enough to name one, once were_used(). False for anything else.
+  [[nodiscard]] bool seems_used(const std::filesystem::path& link) const;
 
  private:
   [[nodiscard]] bool make_circles() const;
 
   std::filesystem::path folder_;
   bool is_in_memory_ = false;
+  std::size_t made_ = 0;
 };
 
 }  // namespace kestrel::shard

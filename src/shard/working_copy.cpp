@@ -209,8 +209,7 @@ std::string WorkingCopy::lack() const {
   std::vector<std::string> used;
   for (const auto& [name, stamp] : given_.stamps) {
     const fs::path link = given_.tree / name;
-    if (std::error_code gone; StandIns::seems_used(link) && StandIns::is_one(read_symlink(link, gone)))
-      used.push_back(link.lexically_relative(given_.top));
+    if (stand_ins_.value().seems_used(link)) used.push_back(link.lexically_relative(given_.top));
   }
   constexpr std::size_t kMostNamed = 5;
   used.resize(std::min(used.size(), kMostNamed));

@@ -79,6 +79,7 @@ FILLING = """
 duration_s = 0.2
 force = [{ value = "valve", to = 1, at_ms = 53, for_ms = 42 }, { value = "setting", to = 300.4, at_ms = 100 }]
 """
+COUNTING = 'duration_s = 0.2\nforce = [{ value = "trouble", to = 4, at_ms = 0 }]'
 
 
 @pytest.fixture(scope="module")
@@ -344,3 +345,9 @@ def test_another_user_has_the_library_in_a_place_of_their_own(
     found = {variable: tmp_path / "user" / ("" if place else "lib")}
     subprocess.run(words, cwd=tmp_path, env=os.environ | found, check=True)
     assert rows(tmp_path / "again") == rows(tmp_path / "run")
+
+
+def test_each_branch_has_its_own_files_of_an_fmu(fly, tmp_path):
+    words = "campaign", "--around", "frame:beat", "--kinds", "flip", "--seeds", 3
+    fly(3, command=words, scenario=COUNTING, cwd=tmp_path)
+    assert summary_of(tmp_path / "run")["replayed_runs"] == {}

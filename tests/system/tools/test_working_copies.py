@@ -171,6 +171,16 @@ kestrel.run(Late()), os._exit(0)"""
     assert "LOST: a program uses .git" in said and "PROGRAM FAILED" not in said
 
 
+def test_a_use_is_noticed_on_a_volume_that_keeps_no_times_of_access(desk, binary, own_mounts):
+    desk.program("os.path.exists('.git/HEAD')")
+    desk.put({".git/HEAD": ""})
+    desk.out.mkdir()
+    mount = [*own_mounts, "sh", "-c", 'mount -t tmpfs -o noatime none "$0" && exec "$@"', desk.out]
+    command = [*mount, binary, *WAYS["campaign"][0], "--out", desk.out]
+    ended = subprocess.run(command, cwd=desk.folder, env=desk.environment, capture_output=True, text=True)
+    assert ended.returncode == 2 and "a program uses .git, which" in ended.stderr
+
+
 def test_too_much_to_send_is_refused_at_once(desk):
     desk.program("")
     with open(desk.folder / "huge", "w") as huge:
