@@ -23,7 +23,11 @@ const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
   const bool is_data = taken || decode(plan_, event.frame).kind == protocol::core::Kind::data;
   if (is_data && (taken || !own.known.has(print))) own.known.add(print);
   if (taken) own.taken[chain.length() % kRoom] = {chain.digest(chain.length()), print};
-  if (event.kind != sent) return nullptr;
+  // The only computer takes a frame of its own for sent when nobody is there to acknowledge it.
+  const bool is_alone = event.kind == send_failed && event.unacknowledged && plan_.seats() == 1 &&
+                        (taken || (!is_data && own.failed != print));
+  if (event.kind == send_failed) own.failed = print;
+  if (event.kind != sent && !is_alone) return nullptr;
   if (taken && own.sent.has(print)) return "a repeat of any of a node's last 32 frames is void";
   own.sent.add(taken ? print : 0);
   return nullptr;

@@ -41,6 +41,7 @@ class DataInvariants {
     Recent<4 * kRoom>
         known;  // data that it has sent, attempted or read. Each is there once, whoever babbles.
     Recent<protocol::core::kBabbleFrames> sent;  // with a blank for each that was not taken as data
+    Print failed = 0;                            // last
     std::array<Taken, kRoom> taken{};            // by length
   };
 

@@ -91,6 +91,11 @@ class Telemetry {
         {{"parameterRef", kApidParameter}, {"value", std::to_string(apid)}, {"useCalibratedValue", "false"}});
   }
 
+  void add_remarks(std::vector<std::string>& to) const {
+    for (const XtceNames* names : {&container_names_, &parameter_names_})
+      std::ranges::copy(names->remarks(), std::back_inserter(to));
+  }
+
  private:
   // Its type is to have the same name.
   pugi::xml_node add_parameter(pugi::xml_node entries, const Stream& stream, const std::string& name) {
@@ -191,7 +196,8 @@ class Commands {
   }
 
   // The schema allows no empty set.
-  void finish() const {
+  void finish(std::vector<std::string>& remarks) const {
+    std::ranges::copy(command_names_.remarks(), std::back_inserter(remarks));
     if (types_.first_child().empty()) types_.parent().remove_child(types_);
   }
 
@@ -275,7 +281,8 @@ Description describe_in_xtce(const vehicle::Vehicle& vehicle) {
                       stream.name, kMostCases));
     }
   }
-  if (commands) commands->finish();
+  telemetry.add_remarks(description.remarks);
+  if (commands) commands->finish(description.remarks);
   if (!straddlers.empty()) {
     description.remarks.push_back(fmt::format(
         "{} little-endian signals, such as {}, cross a byte's edge and are no whole bytes. They are written "

@@ -68,6 +68,9 @@ std::string XtceNames::take(std::string_view wanted) {
   std::ranges::replace_if(stem, is_barred, '_');
   std::string name = stem;
   for (int number = 2; !taken_.insert(name).second; ++number) name = fmt::format("{}_{}", stem, number);
+  if (name != stem && !stem.ends_with("_spare"))
+    remarks_.push_back(
+        fmt::format("{:?} is {} in the XTCE, since another has the name {}", wanted, name, stem));
   return name;
 }
 

@@ -17,9 +17,12 @@ class XtceNames {
  public:
   // As near to that as XTCE allows.
   std::string take(std::string_view wanted);
+  // A remark on each that has got a number, since another had its name.
+  [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
 
  private:
   std::set<std::string> taken_;
+  std::vector<std::string> remarks_;
 };
 
 enum class Use : std::uint8_t { parameter, argument };

@@ -3,7 +3,7 @@
 #include <charconv>
 #include <fstream>
 
-#include "sim/plant_rows.hpp"
+#include "sim/kept_lines.hpp"
 
 namespace kestrel::report {
 namespace {

@@ -28,6 +28,8 @@ class MarkLog {
   bool add(const node::Claim& mark);
   [[nodiscard]] const std::map<std::string, std::uint64_t>& counts() const { return counts_; }
   void flush() { file_.flush(); }
+  // After its file has been replaced.
+  void reopen() { file_.close(); }
 
   OnMark on_mark;  // if set, it is told of each
 

@@ -1,5 +1,7 @@
 #include "sim/recorded_parts.hpp"
 
+#include <charconv>
+
 #include <fmt/format.h>
 
 #include "record/run_json.hpp"
@@ -35,7 +37,10 @@ RecordedPart part_of(const PartChunks& part, const JournalPart& journal) {
   std::string_view scenario = info.scenario;
   // --duration can be longer than a scenario file may say.
   const bool has_duration = journal.duration > Nanos{0};
-  if (has_duration && scenario.starts_with("duration_s")) scenario.remove_prefix(scenario.find('\n'));
+  constexpr std::string_view kKey = "duration_s = ";
+  double planned_s = 0;
+  if (scenario.starts_with(kKey)) std::from_chars(&scenario[kKey.size()], scenario.end(), planned_s);
+  if (has_duration && scenario.starts_with(kKey)) scenario.remove_prefix(scenario.find('\n'));
   Job job{info.vehicle, vehicle::parse_scenario(scenario, info.vehicle, "the record's scenario"),
           info.protocol};
   Nanos& duration = job.scenario.duration;
@@ -47,6 +52,7 @@ RecordedPart part_of(const PartChunks& part, const JournalPart& journal) {
   }
   duration = std::max<Nanos>(duration, std::chrono::milliseconds(1));
   job.interrupted_at = journal.interrupted_at;
+  job.is_cut_short = duration + std::chrono::microseconds(1) < Seconds(planned_s);
   bool inexact = journal.inexact;
   NodeSet blank = journal.outset.blank_disks;
   for (const JournalPart::Entry& entry : journal.entries) {

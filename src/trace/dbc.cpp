@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "dbc/database.hpp"
@@ -19,9 +20,8 @@ using vehicle::Stream;
 
 constexpr int kStandardFd = 14;  // values of VFrameFormat. The extended form of each follows it.
 
-std::vector<std::string> names_of(const auto& items) {
+std::vector<std::string> names_of(auto&& items) {
   std::vector<std::string> names;
-  names.reserve(items.size());
   for (const auto& item : items) names.push_back(item.name);
   return names;
 }
@@ -60,7 +60,9 @@ std::vector<vehicle::RawRange> patterns_of(const Signal& signal, const Signal& m
 class Writer {
  public:
   explicit Writer(const vehicle::Vehicle& vehicle)
-      : vehicle_(vehicle), messages_named_(names_.symbols(names_of(vehicle.streams), "stream")) {
+      : vehicle_(vehicle),
+        messages_named_(
+            names_.symbols(names_of(vehicle.streams | std::views::filter(&Stream::is_declared)), "stream")) {
     auto nodes = names_of(vehicle.nodes);
     for (const vehicle::Segment& segment : vehicle.segments)
       std::ranges::copy(names_of(segment.devices), std::back_inserter(nodes));

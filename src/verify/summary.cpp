@@ -227,7 +227,7 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   }
   text += fmt::format("  views     {}; ", tally.views);
   text += verdict.max_removal > Nanos{0} ? "slowest removal " + millis(verdict.max_removal)
-                                         : "no failed node was removed";
+                                         : "no node was removed before its fault had ended";
   if (verdict.max_removal > verdict.max_owed_removal) {
     text += ", of a babbler, which has no time limit";
   } else if (verdict.max_removal_paused > Nanos{0}) {

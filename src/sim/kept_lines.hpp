@@ -1,4 +1,4 @@
-// The plant's log: which heading its rows stand under, and keeping it to the times that the record still has.
+// The logs of the plant and of the marks: keeping them to the times that the record still has.
 #pragma once
 
 #include <filesystem>
@@ -7,12 +7,13 @@
 
 namespace kestrel::sim {
 
-// The last heading that begins before that offset, or nothing. A resume that changes the plant adds one.
+// Of the plant's log. The last heading that begins before that offset, or nothing. A resume that changes the
+// plant adds one.
 std::string last_heading(std::istream& log, std::streamoff before);
 
-class PlantRows {
+class KeptLines {
  public:
-  PlantRows(std::filesystem::path file, Nanos keep) : file_(std::move(file)), keep_(keep) {}
+  KeptLines(std::filesystem::path file, Nanos keep) : file_(std::move(file)), keep_(keep) {}
 
   // True if it has replaced the file. That copies all that stays, so it waits until much can go.
   bool drop(std::span<const record::Gap> gaps);

@@ -1,19 +1,28 @@
-#include "sim/plant_rows.hpp"
+#include "sim/kept_lines.hpp"
 
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::sim {
 namespace {
 
-// A heading has no time, and stays.
-bool is_dropped(std::string_view row, std::span<const record::Gap> gaps) {
+// A plant's row begins with its seconds. A heading has no time, and nor has a line that a kill has cut.
+Nanos time_of(std::string_view row) {
+  if (row.starts_with('{')) {
+    const auto mark = nlohmann::json::parse(row, nullptr, false);
+    return mark.contains("t") ? std::chrono::microseconds(mark["t"].get<std::int64_t>()) : kNever;
+  }
   double seconds = 0;
-  if (std::from_chars(row.begin(), row.end(), seconds).ec != std::errc{}) return false;
-  const auto at = std::chrono::round<Nanos>(Seconds(seconds));
+  if (std::from_chars(row.begin(), row.end(), seconds).ec != std::errc{}) return kNever;
+  return std::chrono::round<Nanos>(Seconds(seconds));
+}
+
+bool is_dropped(std::string_view row, std::span<const record::Gap> gaps) {
+  const Nanos at = time_of(row);
   const auto gap = std::ranges::upper_bound(gaps, at, {}, &record::Gap::to);
   return gap != gaps.end() && gap->from <= at;
 }
@@ -34,11 +43,12 @@ std::string last_heading(std::istream& log, std::streamoff before) {
   return heading;
 }
 
-bool PlantRows::drop(std::span<const record::Gap> gaps) {
+bool KeptLines::drop(std::span<const record::Gap> gaps) {
   if (gaps.empty() || gaps.back().to - dropped_to_ <= keep_ / 2) return false;
   dropped_to_ = gaps.back().to;
   const std::filesystem::path draft = file_.string() + ".new";
   std::ifstream rows(file_);
+  if (!rows) return false;
   std::ofstream kept(draft);
   for (std::string row; std::getline(rows, row);) {
     if (!is_dropped(row, gaps)) kept << row << '\n';
