@@ -77,6 +77,24 @@ void require_access(const fs::path& folder, const vehicle::Vehicle& vehicle, Nod
   });
 }
 
+// A copy that is made while the computers drop a log file can lack that file, and the one to which its last
+// messages have moved. Programs must not act on such a log.
+void require_whole_copy(const record::Reader& reader, const fs::path& folder, record::Position log_from) {
+  const record::RunInfo& info = reader.info();
+  verify::Checker checker(info, log_from);
+  reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
+  const std::uint64_t known = checker.own_verdict()[verify::Promise::durability].breaches;
+  verify::RecoveredLog log = store::gathered_log(folder, info);
+  log.retained_earlier = log_from;
+  static_cast<void>(checker.finish(log));
+  const verify::Verdict& verdict = checker.own_verdict();
+  if (verdict[verify::Promise::durability].breaches == known || verdict.passed_limit) return;
+  throw InputError(
+      "its disks lack accepted messages, as `kestrel check` shows; if this is a copy of a running vehicle, "
+      "take "
+      "it again from a snapshot, or while the vehicle is stopped");
+}
+
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
@@ -141,6 +159,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
         "no disk here has the messages that its last part accepted; if they are on other machines, gather "
         "them first, and if this is a backup, take it again while the vehicle is stopped");
   }
+  if (info.vehicle.hardware.disk_retention && !reader.extent().finished && verify::keeps_log(info.protocol))
+    require_whole_copy(reader, options.folder, admission.log_from);
   // Before 0.5.0 only this file named the log, and launchers' folders have copies of it.
   if (admission.lineage.empty()) {
     const std::string id = store::read_id(options.folder);

@@ -107,7 +107,7 @@ void KnownEras::on_fault(const record::Fault& fault) {
     safe_accept_.reset();
   if (fault.kind != record::FaultKind::power_cycle || !open_ends_.contains(fault.at)) return;
   cut_in_.insert(latest_);
-  sequels_[fault.at] = {fault.until, end()};
+  sequels_[fault.at] = {end()};
 }
 
 bool KnownEras::lost_tail_after(std::uint32_t era) const {
@@ -117,7 +117,7 @@ bool KnownEras::lost_tail_after(std::uint32_t era) const {
 void KnownEras::on_delivery(const record::Delivery& delivery) {
   const std::uint32_t era = era_at(delivery.first);
   for (auto one = sequels_.rbegin(); era > latest_ && one != sequels_.rend() && one->second.era == 0; ++one)
-    one->second.era = era;
+    one->second = {one->second.end, delivery.at, era};
   latest_ = std::max(latest_, era);
   last_delivery_ = delivery.at;
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
@@ -167,13 +167,16 @@ bool KnownEras::is_beyond(const Stretch& stretch) const {
   return era > latest_ || (era == latest_ && lost_tail_after(era) && stretch.first > delivered_.at(era).last);
 }
 
-// The first era of a sequel is above all that its own log had used. The others would take such a limit over.
+// A sequel's first era is above all that its own log had used. A disk that was written after it began may be
+// a late copy from the same backup, but not if it has restarted, or has a limit that the others would take
+// over.
 bool KnownEras::is_of_an_original(std::size_t parts, const Reach& reach) const {
   const auto found = sequels_.find(killed_at(parts));
-  if (found == sequels_.end()) return false;
+  if (found == sequels_.end() || found->second.began == kNever) return false;
   const Sequel& sequel = found->second;
-  return (sequel.era != 0 && era_at(std::max(reach.last, reach.retained_from)) >= sequel.era) ||
-         (std::chrono::seconds(reach.date_s) > sequel.began && reach.retained_from > sequel.end);
+  const std::uint32_t era = era_at(std::max(reach.last, reach.retained_from));
+  return era >= sequel.era || (std::chrono::seconds(reach.date_s + 1) > sequel.began &&
+                               (era > era_at(sequel.end) || reach.retained_from > sequel.end));
 }
 
 bool KnownEras::rules_out(std::size_t parts, const Reach& reach, const vehicle::Vehicle& vehicle) const {

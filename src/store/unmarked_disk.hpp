@@ -92,11 +92,11 @@ class KnownEras final : public record::Observer {
  private:
   // How the run went on after its record had broken off.
   struct Sequel {
-    Nanos began{};             // after the last write to any disk that it had
     record::Position end = 0;  // of what the record had until then
-    std::uint32_t era = 0;     // its first, once it has one
+    Nanos began = kNever;      // with its first delivery, after the last write to any disk that it had
+    std::uint32_t era = 0;     // of that
 
-    KESTREL_SAVED(began, end, era);
+    KESTREL_SAVED(end, began, era);
   };
 
   [[nodiscard]] record::Position end() const {

@@ -218,10 +218,12 @@ void Durability::finish(const RecoveredLog& log) {
   record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
-  const record::Position from = log.checked.end;
-  accepted_.skip_to(from, log.checked.accepted);
-  delivered_.skip_to(from, log.checked.delivered);
-  CheckedLog note = log.to_note && log.to_note->end >= from ? *log.to_note : log.checked;
+  // Files can rot without a change that their system knows of.
+  const CheckedLog checked = lost_.has_unheld() ? CheckedLog{} : log.checked;
+  const record::Position from = checked.end;
+  accepted_.skip_to(from, checked.accepted);
+  delivered_.skip_to(from, checked.delivered);
+  CheckedLog note = log.to_note && log.to_note->end >= from ? *log.to_note : checked;
   bool is_summed = false;
   disk::RangeSet parts = fetched_.begin_scan();
   parts.add({from, ~record::Position{0}});

@@ -20,6 +20,8 @@ class Losses {
   // Call whenever a disk may have lost something, so that a loss has its true time. True if one is new. It
   // may yet turn out that an old disk has kept those entries.
   bool note(const Copies& copies, Nanos now);
+  // Some accepted message is on no disk, by what the computers last said.
+  [[nodiscard]] bool has_unheld() const { return !unheld_.empty(); }
   void on_replaced(NodeSet disks);
   // A disk was found with this limit. Its drop may not be in the record, after a kill or in one of 0.5.0.
   void on_found_limit(Position limit) { limit_ = std::max(limit_, limit); }

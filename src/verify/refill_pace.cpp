@@ -27,8 +27,10 @@ NodeSet RefillPace::fit() const {
 }
 
 const vehicle::Vehicle& RefillPace::vehicle_now() const {
-  const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(context_->situation.now()));
-  return part != context_->parts.end() && part->second.vehicle ? *part->second.vehicle : context_->vehicle;
+  // The power may return in the very instant in which the part before ended.
+  const Nanos now = context_->situation.now();
+  const auto& resumed = context_->verdict.resumed;
+  return context_->vehicle_at(resumed ? std::max(now, resumed->at + std::chrono::microseconds(1)) : now);
 }
 
 NodeSet RefillPace::judge(const Copies& copies, const LastCopies& last_copies, Nanos time_of_an_entry,

@@ -12,11 +12,13 @@
 That refused whole backups, passed an original's disk that had only restarted its group, and was not asked at all of a disk that came during a run.
 
 **Fix.** The invariant is that *a disk of a part whose record broke off has nothing that the part's sequel rules out*. Until there is a sequel, any newer disk will do. After that, the disk must have no era from the sequel's first on, since a founding is above all that its own log has used.
-Nor may it have been written after the sequel began and have a limit past the record's end. A resume, each start of a computer, a launcher's greeting, `check` and `log` all ask `KnownEras::is_of_an_original`.
+Nor may it have been written after the sequel's first delivery, and have a newer era than the record or a limit past its end. A resume, each start of a computer, a launcher's greeting, `check` and `log` all ask `KnownEras::is_of_an_original`.
 
 **What else was tried.** Refusing by the date alone also refuses a machine that comes late with its copy of the same backup, which the manual allows. Such a disk without a limit has only entries of an ended era, like any old disk.
 
-**What is left.** A launcher that was started by hand has no record, so a disk that is swapped under it is judged only at its next greeting.
+A tester broke the first form in two ways. Era numbers go by the founder's seat, so an original's can be below the sequel's, which is why the date counts for eras too. And a resume that had met no disk ruled all of them out, which is why a sequel begins with a delivery.
+
+**What is left.** An original that stopped before the sequel began passes for a kill's lost tail. Its entries lie before the sequel's, and win only while their place is not closed. A launcher that was started by hand has no record, so a disk that is swapped under it is judged only at its next greeting.
 
 **Cost.** 20 bytes of each checkpoint for each kill. Checkpoints of 0.8.0 lack them, and go by the old rule.
 

@@ -79,3 +79,9 @@ def test_every_slice_of_a_long_log_is_compared(kestrel, tmp_path):
         f"two disks hold different entries at position {positions[0]}, and at {len(positions) - 1} more"
         in breaches(verdict)
     )
+
+
+def test_a_resume_tells_of_a_block_that_its_computers_find_rotten_on_every_disk(fly, tmp_path):
+    fly(8)
+    summary = fly(6, "--resume", env=os.environ | preload("rotten_bit", tmp_path), status=1)
+    assert "the disks lack the message that was accepted" in breaches(summary)[0]

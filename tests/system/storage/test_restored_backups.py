@@ -5,9 +5,9 @@ import struct
 
 import pytest
 from running import Running, eventually
-from runs import json_lines
+from runs import json_lines, summary_of
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
-from stored import swap
+from stored import files_in, swap
 
 COMPUTERS = ["c0", "c1", "c2"]
 
@@ -86,3 +86,71 @@ def test_a_part_that_left_nothing_in_the_record_may_have_saved_a_state(kestrel, 
     assert kind == 0
     (backup / "record.kr").write_bytes(record[: finished + 80 + size])
     kestrel("run", vehicle, "--duration", 1, "--in-process", "--resume", "--out", backup)
+
+
+def test_an_originals_disk_is_refused_whichever_computer_restarted_its_group(kestrel, hold, tmp_path):
+    """c1's next era has a lower number than c0's."""
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 10))
+    scenario = write_scenario(tmp_path, 2.9, crash("c0", 1900), crash("c2", 2000, restart_after_ms=10))
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    with hold(original, 1, vehicle, scenario) as run:
+        await_hold(run)
+        copy(original, backup)
+        kestrel("continue", original)
+        run.wait()
+    words = "run", vehicle, "--duration", 0.5, "--in-process", "--resume", "--out", backup
+    kestrel(*words)
+    swap(backup, original, "disks/node-01")
+    assert "of the run which was backed up" in kestrel(*words, status=2).stderr
+
+
+def test_a_resume_that_delivered_nothing_rules_no_disk_out(kestrel, hold, tmp_path):
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    with hold(original, 1, limited(tmp_path), "--duration", 61) as run:
+        await_hold(run)
+        copy(original, backup)
+        kestrel("step", original, "--to", 60)
+        copy(original, tmp_path / "later")
+    kestrel("bus", limited(tmp_path), "--duration", 0.2, "--wait", 0.1, "--resume", "--out", backup, status=2)
+    for node in range(3):
+        swap(backup, tmp_path / "later", f"disks/node-0{node}")
+    kestrel("run", limited(tmp_path), "--duration", 0.5, "--in-process", "--resume", "--out", backup)
+
+
+def test_a_copy_that_missed_a_log_file_is_refused_before_anything_changes(kestrel, hold, tmp_path):
+    vehicle = write_vehicle(
+        tmp_path,
+        COMPUTERS,
+        ["imu"],
+        stream("image", "imu", 1, bytes=256),
+        stream("setting", "imu", 100, ground=True),
+        head="data_bitrate = 8_000_000\nhardware.disk_retention_s = 2",
+    )
+    scenario = write_scenario(tmp_path, 20, fault("send", 100, stream="setting", data="00" * 8))
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    with hold(original, 5, vehicle, scenario) as run:
+        await_hold(run)
+        copy(original, backup)
+        kestrel("step", original, "--to", 10)
+        # As a tool does that has listed the files before it reads them.
+        for file in backup.glob("disks/*/*.*"):
+            later = original / file.relative_to(backup)
+            shutil.copy(later, file) if later.exists() else file.unlink()
+    assert not list(backup.glob("disks/*/00000000.klog"))
+    kestrel("check", backup, status=1)
+    before = files_in(backup)
+    refusal = kestrel("run", vehicle, "--in-process", "--resume", "--out", backup, status=2).stderr
+    assert "its disks lack accepted messages" in refusal and files_in(backup) == before
+
+
+def test_a_refill_has_time_for_what_the_disks_have_beyond_the_record(kestrel, hold, six, tmp_path):
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    with hold(original, 1, six, "--duration", 11) as run:
+        await_hold(run)
+        copy(original, backup)
+        kestrel("step", original, "--to", 10)
+        for node in range(3):
+            swap(backup, original, f"disks/node-0{node}")
+    scenario = write_scenario(tmp_path, 7, crash("fc-a", 500, restart_after_ms=20, disk="empty"))
+    kestrel("run", six, scenario, "--in-process", "--resume", "--out", backup)
+    assert summary_of(backup)["refills"]["replaced"] == 1

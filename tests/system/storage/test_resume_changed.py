@@ -7,6 +7,7 @@ import tomllib
 
 import pytest
 from cases import to_toml
+from runs import summary_of
 
 FAULTS = """duration_s = 0.5
 fault = [
@@ -109,3 +110,13 @@ def test_the_disks_of_a_release_resume_with_a_node_added(kestrel, root, tmp_path
     kestrel("run", tmp_path / "vehicle.toml", "--duration", 0.2, "--out", run, "--resume")
     log = kestrel("log", run).stdout
     assert log.startswith((released / "log.jsonl").read_text()) and "gyro.rate" in log
+
+
+def test_a_refill_is_not_held_to_a_link_that_the_resume_has_removed(kestrel, six, tmp_path):
+    (linked := tmp_path / "linked.toml").write_text(
+        six.read_text() + "\n[hardware]\ncross_link_mbit_s = 100\n"
+    )
+    kestrel("run", linked, "--duration", 8, "--in-process", "--out", tmp_path / "run")
+    shutil.rmtree(tmp_path / "run/disks/node-00")
+    kestrel("run", six, "--duration", 6, "--in-process", "--resume", "--out", tmp_path / "run")
+    assert summary_of(tmp_path / "run")["refills"]["replaced"] == 1
