@@ -17,7 +17,10 @@
 | [K22](K22.md): a test of unjudged deadlines rested on timing | closed | [`test_noise_from_time_zero_costs_no_deadline_before_it_passes_the_bound`](../../../tests/system/checking/test_verdicts.py) |
 | [K62](K62.md): known failures could hide worse ones | partly open | [`test_known_failures.py`](../../../tests/system/project/test_known_failures.py) |
 | [K76](K76.md): a timed fault can miss the frame that it was written for | no breach |  |
+| [adversary-drops-the-slowest-runs](adversary-drops-the-slowest-runs.md) | closed | [`Adversary.KeepsWhatWasWithinTheBoundOfARunThatLeavesIt`](../../../tests/adversary/search_test.cpp) |
 | [adversary-passes-having-judged-nothing](adversary-passes-having-judged-nothing.md) | closed | [`test_a_slow_start_without_faults_excuses_no_deadline`](../../../tests/system/checking/test_verdicts.py) |
+| [bus-killed-early-in-a-resume-breaks-agreement-for-good](bus-killed-early-in-a-resume-breaks-agreement-for-good.md) | closed | [`test_a_part_that_left_nothing_in_the_record_may_have_saved_a_state`](../../../tests/system/storage/test_restored_backups.py) |
+| [campaign-blames-a-lone-computer-for-a-repeat-that-is-none](campaign-blames-a-lone-computer-for-a-repeat-that-is-none.md) | closed | [`test_a_lone_computers_constant_messages_are_no_repeats`](../../../tests/system/tools/test_true_reports.py) |
 | [campaign-counts-any-scenario-as-inside-the-proof](campaign-counts-any-scenario-as-inside-the-proof.md) | closed | [`test_only_the_faults_of_its_model_stay_inside_a_proof`](../../../tests/system/checking/test_no_false_pass.py) |
 | [campaign-passes-a-program-that-never-started](campaign-passes-a-program-that-never-started.md): a false pass at the documented gate | closed | [`test_untried_programs.py`](../../../tests/system/checking/test_untried_programs.py) |
 | [capture-of-stock-adapters-passes-missed-deadlines](capture-of-stock-adapters-passes-missed-deadlines.md) | closed | [`test_a_capture_of_stock_adapters_shows_missed_deadlines`](../../../tests/system/checking/test_no_false_pass.py) |
@@ -27,6 +30,7 @@
 | [check-passes-wrong-log-under-retention](check-passes-wrong-log-under-retention.md) | closed | [`Disks.ThatHoldOnlyPartOfABlockAreStillCompared`](../../../tests/verify/memory_test.cpp) |
 | [checker-does-not-judge-fetches](checker-does-not-judge-fetches.md) | partly open | [`test_the_checker_judges_what_was_fetched`](../../../tests/system/durability/test_fetching.py) |
 | [checker-excuses-outlast-their-cause](checker-excuses-outlast-their-cause.md) | closed | [`test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts`](../../../tests/system/checking/test_outside_restarts.py) |
+| [checker-passes-what-stands-still](checker-passes-what-stands-still.md): hangs ended in "All promises held" | closed | [`Standstill.AFetchThatGivesNothingForSecondsFails`](../../../tests/verify/standstill_test.cpp) |
 | [crash-at-a-resumed-first-view-breaks-recovery](crash-at-a-resumed-first-view-breaks-recovery.md) | closed | [`Life.ThatCrashesInTheInstantOfItsFirstLinesIsOver`](../../../tests/verify/excuses_test.cpp) |
 | [early-kill-then-added-node-breaks-membership](early-kill-then-added-node-breaks-membership.md) | closed | [`test_a_node_that_is_added_before_the_record_has_any_history_is_no_failed_one`](../../../tests/system/checking/test_resumed_runs.py) |
 | [errors-before-a-reboot-excuse-later-missed-deadlines](errors-before-a-reboot-excuse-later-missed-deadlines.md) | closed | [`test_errors_before_a_reboot_excuse_nothing_after_it`](../../../tests/system/checking/test_no_false_pass.py) |
@@ -49,3 +53,6 @@
 | [passing-without-flying](passing-without-flying.md) | closed |  |
 | [provoked-overhead-comes-off-the-spare-capacity](provoked-overhead-comes-off-the-spare-capacity.md) | closed | [`Refilling.OverheadBeyondThePublishedShareGivesARefillNoMoreTime`](../../../tests/verify/refill_test.cpp) |
 | [retention-makes-the-bus-grow-in-memory](retention-makes-the-bus-grow-in-memory.md) | closed | [`BlockDigests.FindAChangeInTheSpanWhereTheLogBegins`](../../../tests/verify/block_digests_test.cpp) |
+| [stored-misreadings-lost-their-aim](stored-misreadings-lost-their-aim.md) | closed | [`test_stored_misreadings.py`](../../../tests/system/hard_runs/test_stored_misreadings.py) |
+| [two-retention-tests-lost-their-aim](two-retention-tests-lost-their-aim.md) | closed | [`test_a_loss_outlasts_the_retention_limit`](../../../tests/system/storage/test_keep.py) |
+| [verdicts-of-resumed-runs](verdicts-of-resumed-runs.md): two sound runs were blamed, and a loss passed | closed | [`test_a_refill_has_time_for_what_the_disks_have_beyond_the_record`](../../../tests/system/storage/test_restored_backups.py) |

@@ -77,6 +77,7 @@
 | [porting-flags-not-measured](porting-flags-not-measured.md) | closed | [`test_the_manual_prints_the_flags_that_are_measured`](../../../tests/system/hosting/test_cortex_m4.py) |
 | [program-that-hangs-on-restart-passes](program-that-hangs-on-restart-passes.md): a hang before attaching was no failure | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
 | [program-that-reacts-after-all-is-late](program-that-reacts-after-all-is-late.md) | partly open | [`test_its_submits_keep_their_deadline`](../../../tests/system/hosting/test_waking.py) |
+| [programs-reach-a-states-own-streams](programs-reach-a-states-own-streams.md) | closed | [`test_a_program_cannot_use_a_states_own_streams_even_once_it_is_removed`](../../../tests/system/state/test_true_state.py) |
 | [pytest-passes-when-the-vehicle-never-ran](pytest-passes-when-the-vehicle-never-ran.md): a refused run passed a test that never waited | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
 | [python-exception-in-a-thread-or-at-exit-passes](python-exception-in-a-thread-or-at-exit-passes.md) | closed | [`test_an_exception_that_python_only_prints_fails_the_run`](../../../tests/system/hosting/test_stray_failures.py) |
 | [python-inject-hides-a-miss](python-inject-hides-a-miss.md): `Simulation.inject` dropped "had no effect" | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
@@ -86,6 +87,7 @@
 | [rejoin-recipe-overflows-the-link](rejoin-recipe-overflows-the-link.md): a busy callback killed its node | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
 | [replay-differs-after-ctrl-c-with-a-restart-due](replay-differs-after-ctrl-c-with-a-restart-due.md): the replay had a restart that the run lacked | closed | [`test_replay_command.py`](../../../tests/system/hosting/test_replay_command.py) |
 | [replay-differs-without-warning-after-disk-damage-or-a-killed-plant](replay-differs-without-warning-after-disk-damage-or-a-killed-plant.md) | closed | [`test_a_disk_that_is_damaged_between_two_parts_makes_the_replay_inexact`](../../../tests/system/hosting/test_replay_command.py) |
+| [replay-floods-a-c-programs-queue](replay-floods-a-c-programs-queue.md) | closed | [`test_a_replay_goes_at_the_programs_pace_and_costs_no_live_event`](../../../tests/system/hosting/test_c_programs.py) |
 | [reset-connection-leaves-node-dead](reset-connection-leaves-node-dead.md): a reset looked like a kill | closed | [`test_lost_links.py`](../../../tests/system/hosting/test_lost_links.py) |
 | [rotated-plant-log-loses-its-heading](rotated-plant-log-loses-its-heading.md) | closed | [`test_a_rotated_log_begins_again_with_its_heading`](../../../tests/system/hosting/test_plant.py) |
 | [run-hangs-when-a-forked-worker-outlives-its-program](run-hangs-when-a-forked-worker-outlives-its-program.md): a dead program's socket stayed open | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
@@ -95,6 +97,8 @@
 | [slow-reader-hides-a-program-that-never-exits](slow-reader-hides-a-program-that-never-exits.md): a program that hung after the run passed | closed | [`test_patience.py`](../../../tests/system/hosting/test_patience.py) |
 | [slow-reader-of-output-blames-a-sound-program](slow-reader-of-output-blames-a-sound-program.md): the reader's time was charged to the program | closed | [`test_patience.py`](../../../tests/system/hosting/test_patience.py) |
 | [spoilt-handshake-leaves-node-dead](spoilt-handshake-leaves-node-dead.md): an altered handshake passed for a wrong token | closed | [`test_returning_links.py`](../../../tests/system/hosting/test_returning_links.py) |
+| [stand-in-overwrites-a-programs-state](stand-in-overwrites-a-programs-state.md) | closed | [`test_a_resume_cannot_pass_a_state_between_programs_and_stand_ins`](../../../tests/system/state/test_true_state.py) |
+| [state-is-not-saved-or-not-restored](state-is-not-saved-or-not-restored.md) | closed | [`test_true_state.py`](../../../tests/system/state/test_true_state.py) |
 | [status-shows-a-dead-bus-as-working](status-shows-a-dead-bus-as-working.md) | closed | [`test_status_names_each_trouble_until_it_is_over`](../../../tests/system/hosting/test_status.py) |
 | [stopped-launcher-blames-a-sound-program](stopped-launcher-blames-a-sound-program.md) | closed | [`test_a_stopped_launcher_gets_no_program_blamed`](../../../tests/system/hosting/test_patience.py) |
 | [stopped-launcher-hides-a-failed-program](stopped-launcher-hides-a-failed-program.md): a failed program passed | closed | [`test_patience.py`](../../../tests/system/hosting/test_patience.py) |

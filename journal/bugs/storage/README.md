@@ -14,6 +14,7 @@
 | --- | --- | --- |
 | [K4](K4.md) | closed | [`test_a_bus_that_forgets_to_resume_costs_the_launchers_nothing`](../../../tests/system/storage/test_stored_data.py) |
 | [K5](K5.md): the record loses its last moments when the bus process dies | no breach | [`Record.APowerLossTakesAtMostTheLastHalfSecond`](../../../tests/record/record_test.cpp) |
+| [a-backup-and-its-original-share-their-marks](a-backup-and-its-original-share-their-marks.md) | closed | [`test_a_resume_refuses_a_disk_of_the_original`](../../../tests/system/storage/test_restored_backups.py) |
 | [aborted-upgrade-disowns-its-disks](aborted-upgrade-disowns-its-disks.md) | closed | [`test_a_first_resume_that_never_began_leaves_an_older_releases_disks_its_own`](../../../tests/system/storage/test_swapped_disks.py) |
 | [absent-rig-lets-a-resume-run-on-stale-disks](absent-rig-lets-a-resume-run-on-stale-disks.md) | closed | [`test_stale_disks_are_refused_while_a_rig_is_absent`](../../../tests/system/storage/test_resumed_disks.py) |
 | [audit-of-old-disks-is-skipped](audit-of-old-disks-is-skipped.md) | closed | [`test_disks_that_were_gathered_too_early_vouch_for_no_rigs_segment`](../../../tests/system/storage/test_copied_segments.py) |
@@ -47,6 +48,7 @@
 | [killed-start-blocks-fleet-resume](killed-start-blocks-fleet-resume.md) | closed | [`test_a_fleet_resumes_beside_a_vehicle_that_was_killed_as_it_began_its_record`](../../../tests/system/storage/test_shared_folders.py) |
 | [last-segment-number-overwrites-the-first](last-segment-number-overwrites-the-first.md): the segment number wrapped | closed |  |
 | [launcher-without-computer-keeps-no-logs](launcher-without-computer-keeps-no-logs.md) | closed | [`test_a_launcher_without_a_computer_keeps_its_logs`](../../../tests/system/storage/test_stored_data.py) |
+| [live-backup-under-retention-loses-a-last-message-and-resumes](live-backup-under-retention-loses-a-last-message-and-resumes.md) | closed | [`test_a_copy_that_missed_a_log_file_is_refused_before_anything_changes`](../../../tests/system/storage/test_restored_backups.py) |
 | [live-copy-of-a-long-run-is-damaged](live-copy-of-a-long-run-is-damaged.md) | closed | [`test_volumes_that_a_copy_missed_are_a_gap`](../../../tests/system/storage/test_live_backups.py) |
 | [live-log-blames-retention](live-log-blames-retention.md) | closed | [`test_live_log.py`](../../../tests/system/storage/test_live_log.py) |
 | [local-resume-runs-on-stale-disks](local-resume-runs-on-stale-disks.md) | closed | [`test_local_disks_that_were_copied_before_the_record_are_refused`](../../../tests/system/storage/test_resumed_disks.py) |
@@ -83,6 +85,7 @@
 | [restore-over-the-folder-relabels-messages](restore-over-the-folder-relabels-messages.md) | closed | [`test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed`](../../../tests/system/storage/test_swapped_disks.py) |
 | [resume-deletes-volumes-that-were-put-back](resume-deletes-volumes-that-were-put-back.md) | closed | [`test_volumes_that_are_put_back_after_a_resume_are_read_and_kept`](../../../tests/system/storage/test_live_backups.py) |
 | [resume-erases-a-breach](resume-erases-a-breach.md) | closed | [`test_resumed_verdicts.py`](../../../tests/system/storage/test_resumed_verdicts.py) |
+| [resume-moves-a-streams-numbers](resume-moves-a-streams-numbers.md) | closed | [`test_stream_numbers.py`](../../../tests/system/ground/test_stream_numbers.py) |
 | [resume-needs-a-hidden-file](resume-needs-a-hidden-file.md) | closed | [`test_a_copy_without_hidden_files_serves`](../../../tests/system/storage/test_moved_folders.py) |
 | [resume-past-64-classes-ruins-record](resume-past-64-classes-ruins-record.md) | closed | [`test_a_resume_past_the_limit_on_classes_is_refused`](../../../tests/system/storage/test_stored_data.py) |
 | [resume-runs-on-a-later-version-disk](resume-runs-on-a-later-version-disk.md) | closed | [`test_a_resume_on_a_disk_of_a_later_version_changes_nothing`](../../../tests/system/storage/test_stored_data.py) |

@@ -16,6 +16,8 @@
 | [K25](K25.md): other tools reject or misread our length codes | no breach | [`test_python_can_reads_the_default_protocol_without_its_length_codes`](../../../tests/system/tools/test_export.py) |
 | [K57](K57.md): the fixed slice of the campaign is too gentle | open | [`test_fixed_slice_is_beyond_the_bound_for_a_tenth_of_its_time`](../../../tests/system/tools/test_campaign.py) |
 | [another-runs-disk-passes-if-it-shares-no-entry](another-runs-disk-passes-if-it-shares-no-entry.md) | closed | [`UnnamedDisks.TwoThatShareNoEntryWaitForTheThird`](../../../tests/flatsat/run_roll_test.cpp) |
+| [any-local-user-commands-through-the-link](any-local-user-commands-through-the-link.md) | closed | [`test_another_user_commands_only_if_named`](../../../tests/system/ground/test_ground_link.py) |
+| [branches-inherit-a-file-that-an-earlier-branch-replaced](branches-inherit-a-file-that-an-earlier-branch-replaced.md) | closed |  |
 | [campaign-crashes-shrinking-a-chain](campaign-crashes-shrinking-a-chain.md) | closed | [`Shrink.KeepsEachChainWithItsOwnStreams`](../../../tests/campaign/campaign_test.cpp) |
 | [campaign-fails-vehicle-with-retired-node](campaign-fails-vehicle-with-retired-node.md) | closed | [`test_campaign_retired.py`](../../../tests/system/tools/test_campaign_retired.py) |
 | [campaign-forgets-a-check-before-a-kill](campaign-forgets-a-check-before-a-kill.md) | closed | [`test_a_campaign_keeps_a_check_that_failed_before_a_kill`](../../../tests/system/tools/test_kept_failures.py) |
@@ -43,8 +45,12 @@
 | [export-mixes-both-sides-of-a-cut-stock-cable](export-mixes-both-sides-of-a-cut-stock-cable.md) | closed | [`test_a_cut_through_a_stock_vehicles_only_cable_leaves_no_gap`](../../../tests/system/tools/test_decode_times.py) |
 | [exported-dbc-renames-signals-silently](exported-dbc-renames-signals-silently.md): the exported DBC gave one signal's name to another | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
 | [fleet-forgets-a-broken-vehicle-whose-bus-dies](fleet-forgets-a-broken-vehicle-whose-bus-dies.md) | closed | [`test_a_breach_counts_although_the_vehicles_bus_is_then_killed`](../../../tests/system/tools/test_fleet.py) |
+| [fleet-opens-the-files-of-private-folders-to-every-local-user](fleet-opens-the-files-of-private-folders-to-every-local-user.md) | closed | [`test_a_copy_is_private_and_a_new_fleet_keeps_a_killed_ones_files`](../../../tests/system/tools/test_working_copies.py) |
 | [fleet-passes-with-a-vehicle-cut-short](fleet-passes-with-a-vehicle-cut-short.md) | closed | [`test_a_fleet_with_a_vehicle_that_was_cut_short_is_incomplete`](../../../tests/system/tools/test_unfinished_fleets.py) |
 | [fleet-report-green-with-missing-vehicles](fleet-report-green-with-missing-vehicles.md) | closed | [`test_the_page_of_one_shard_names_the_other_vehicles`](../../../tests/system/tools/test_unfinished_fleets.py) |
+| [fleet-resume-loses-folders-links-and-renames-of-its-programs](fleet-resume-loses-folders-links-and-renames-of-its-programs.md) | closed | [`test_every_kind_of_change_is_the_runs_own_and_is_kept`](../../../tests/system/tools/test_working_copies.py) |
+| [fleet-resume-overwrites-the-users-files-through-a-link](fleet-resume-overwrites-the-users-files-through-a-link.md) | closed | [`test_every_kind_of_change_is_the_runs_own_and_is_kept`](../../../tests/system/tools/test_working_copies.py) |
+| [fleet-resume-swaps-a-programs-synced-files-for-unsynced-copies](fleet-resume-swaps-a-programs-synced-files-for-unsynced-copies.md) | closed | [`test_a_resume_syncs_what_it_restores_and_what_it_keeps`](../../../tests/system/tools/test_working_copies.py) |
 | [fleet-shard-passes-untested-program](fleet-shard-passes-untested-program.md) | closed | [`test_a_shard_runs_a_changed_program_again`](../../../tests/system/tools/test_unfinished_fleets.py) |
 | [follow-ends-at-once-while-a-resume-starts](follow-ends-at-once-while-a-resume-starts.md) | closed | [`test_follow_waits_for_the_run_that_is_starting_in_a_used_folder`](../../../tests/system/tools/test_resumed_tools.py) |
 | [generated-c-packs-wrong-initial-values](generated-c-packs-wrong-initial-values.md) | closed | [`test_the_three_languages_give_the_same_numbers_bytes_and_labels`](../../../tests/system/tools/test_c_agrees.py) |
@@ -56,13 +62,18 @@
 | [import-refuses-valid-dbc-forms](import-refuses-valid-dbc-forms.md): two valid forms of DBC were refused | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
 | [import-takes-filter-for-a-keyword](import-takes-filter-for-a-keyword.md) | closed | [`test_a_node_or_signal_may_be_named_filter`](../../../tests/system/tools/test_dbc_forms.py) |
 | [imported-slow-bus-fails-without-faults](imported-slow-bus-fails-without-faults.md): life-signs filled an imported 125 kbit/s bus | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
+| [in-lockstep-a-send-to-a-dead-sender-is-reported-as-injected](in-lockstep-a-send-to-a-dead-sender-is-reported-as-injected.md) | closed | [`test_a_send_that_finds_its_sender_dead_is_told`](../../../tests/system/ground/test_lockstep.py) |
+| [interrupted-campaign-leaves-links-that-swallow-later-results](interrupted-campaign-leaves-links-that-swallow-later-results.md) | closed | [`test_a_slow_trial_start_leaves_the_real_directory_alone`](../../../tests/system/tools/test_working_copies.py) |
 | [interrupted-fleet-resume-deletes-a-failed-vehicles-verdict](interrupted-fleet-resume-deletes-a-failed-vehicles-verdict.md) | closed | [`test_an_interrupted_resume_still_fails_for_a_vehicle_that_it_did_not_reach`](../../../tests/system/tools/test_resumed_tools.py) |
 | [junit-of-a-killed-run-is-green](junit-of-a-killed-run-is-green.md) | closed | [`test_junit_has_an_error_for_a_run_that_was_killed`](../../../tests/system/tools/test_kept_failures.py) |
 | [junit-refuses-a-named-pipe](junit-refuses-a-named-pipe.md) | closed | [`test_junit_goes_through_a_pipe`](../../../tests/system/tools/test_pipeline.py) |
 | [junit-stays-green-after-bad-input](junit-stays-green-after-bad-input.md) | closed | [`test_earlier_results_do_not_outlast_a_mistake`](../../../tests/system/tools/test_pipeline.py) |
+| [link-says-0-packets-dropped-after-losing-thousands](link-says-0-packets-dropped-after-losing-thousands.md) | closed | [`test_an_interrupted_link_counts_what_it_has_lost`](../../../tests/system/ground/test_ground_link.py) |
 | [merge-passes-a-stale-shard-of-new-vehicles](merge-passes-a-stale-shard-of-new-vehicles.md) | closed | [`test_merge_refuses_a_shard_of_new_vehicles_that_is_behind`](../../../tests/system/tools/test_kept_failures.py) |
 | [merge-passes-shards-of-an-older-python-module](merge-passes-shards-of-an-older-python-module.md) | closed | [`test_merge_goes_by_the_programs_and_their_modules_and_not_by_their_folders`](../../../tests/system/tools/test_kept_failures.py) |
 | [merge-refuses-campaign-shards-from-another-folder](merge-refuses-campaign-shards-from-another-folder.md) | closed | [`test_merge_goes_by_the_programs_and_their_modules_and_not_by_their_folders`](../../../tests/system/tools/test_kept_failures.py) |
+| [nearly-full-disk-makes-runs-write-the-users-real-file](nearly-full-disk-makes-runs-write-the-users-real-file.md) | closed | [`test_a_failed_copy_is_an_error`](../../../tests/system/tools/test_working_copies.py) |
+| [new-fleet-deletes-the-working-files-of-a-killed-fleet](new-fleet-deletes-the-working-files-of-a-killed-fleet.md) | closed | [`test_a_copy_is_private_and_a_new_fleet_keeps_a_killed_ones_files`](../../../tests/system/tools/test_working_copies.py) |
 | [python-sends-wrong-bits-of-fixed-point-signals](python-sends-wrong-bits-of-fixed-point-signals.md) | closed | [`test_python_packs_a_fixed_point_time_exactly`](../../../tests/system/tools/test_wide_signals.py) |
 | [replay-differs-after-an-interrupt-before-the-first-view](replay-differs-after-an-interrupt-before-the-first-view.md) | closed | [`test_a_part_that_was_interrupted_before_its_first_view_is_replayed_so`](../../../tests/system/tools/test_resumed_tools.py) |
 | [replay-flies-a-whole-part-that-ctrl-c-ended-at-its-start](replay-flies-a-whole-part-that-ctrl-c-ended-at-its-start.md) | closed | [`test_an_unpaced_part_that_was_interrupted_at_its_start_is_replayed_so`](../../../tests/system/tools/test_resumed_tools.py) |
@@ -71,6 +82,7 @@
 | [report-is-green-after-a-campaigns-shards-have-failed](report-is-green-after-a-campaigns-shards-have-failed.md) | closed | [`test_a_shard_that_runs_again_withdraws_the_merged_verdict`](../../../tests/system/tools/test_stale_verdicts.py) |
 | [report-shows-retired-streams-as-too-slow](report-shows-retired-streams-as-too-slow.md) | closed | [`test_the_page_gives_no_bound_for_a_retired_stream`](../../../tests/system/tools/test_report.py) |
 | [report-why-omits-lasting-faults](report-why-omits-lasting-faults.md): the report left out a fault that was still in force | closed | [`test_report.py`](../../../tests/system/tools/test_report.py) |
+| [reports-that-were-not-true](reports-that-were-not-true.md): five small faults in what the tools say | closed | [`test_an_interrupted_run_replays_without_its_trigger`](../../../tests/system/tools/test_true_reports.py) |
 | [resume-with-another-protect-breaks-a-sound-run](resume-with-another-protect-breaks-a-sound-run.md) | closed | [`test_a_wider_protect_does_not_reach_back_into_earlier_parts`](../../../tests/system/tools/test_resumed_tools.py) |
 | [resumed-fleet-shows-the-wrong-time](resumed-fleet-shows-the-wrong-time.md) | closed | [`test_a_resumed_fleet_shows_vehicle_time`](../../../tests/system/tools/test_resumed_tools.py) |
 | [saturated-device-signal-ends-the-bus](saturated-device-signal-ends-the-bus.md) | closed | [`test_a_simulated_device_saturates`](../../../tests/system/tools/test_wide_signals.py) |
@@ -78,8 +90,12 @@
 | [setup-lacks-venv-and-make](setup-lacks-venv-and-make.md): two steps of the manual failed on a bare Debian | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
 | [shard-forgets-a-failure-after-a-resume-or-a-moved-folder](shard-forgets-a-failure-after-a-resume-or-a-moved-folder.md) | closed | [`test_a_shard_keeps_a_failure_through_a_resume_or_a_move`](../../../tests/system/tools/test_kept_failures.py) |
 | [signed-initial-raw-pattern-refused](signed-initial-raw-pattern-refused.md): a signed `initial_raw` of 128 was refused | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
+| [slow-trial-start-overwrites-the-users-real-file](slow-trial-start-overwrites-the-users-real-file.md) | closed | [`test_a_slow_trial_start_leaves_the_real_directory_alone`](../../../tests/system/tools/test_working_copies.py) |
+| [small-files-behind-a-link-or-an-x-bit-are-shared-by-all-runs](small-files-behind-a-link-or-an-x-bit-are-shared-by-all-runs.md) | closed | [`test_every_kind_of_change_is_the_runs_own_and_is_kept`](../../../tests/system/tools/test_working_copies.py) |
 | [socketcand-drops-frames-on-healthy-bus](socketcand-drops-frames-on-healthy-bus.md): a busy bus was called broken | closed | [`foreign_node_test.cpp`](../../../tests/bridge/foreign_node_test.cpp) |
 | [socketcand-refuses-savvycan-frames](socketcand-refuses-savvycan-frames.md): signed hex was refused | closed | [`socketcand_test.cpp`](../../../tests/bridge/socketcand_test.cpp) |
 | [status-and-watch-forget-a-failure](status-and-watch-forget-a-failure.md) | closed | [`test_status_shows_a_failure_after_its_bus_has_died_and_in_a_resume`](../../../tests/system/tools/test_kept_failures.py) |
 | [system-install-hides-the-python-package](system-install-hides-the-python-package.md): Python did not find the installed package | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
 | [vcd-stays-stuck-after-repair](vcd-stays-stuck-after-repair.md): a repaired bus stayed dead in the VCD | closed | [`test_export.py`](../../../tests/system/tools/test_export.py) |
+| [wait-gives-another-nodes-line](wait-gives-another-nodes-line.md) | closed | [`test_a_wait_gives_only_what_its_own_node_has_delivered`](../../../tests/system/ground/test_send.py) |
+| [xtce-that-real-readers-misread](xtce-that-real-readers-misread.md): a number with one label, and an opcode after a little-endian argument | closed | [`test_a_number_with_a_label_is_read_in_sequence_at_any_value`](../../../tests/system/ground/test_xtce.py) |

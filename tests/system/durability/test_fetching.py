@@ -250,3 +250,23 @@ def test_the_checker_notices_a_latest_message_that_is_not_given(kestrel, environ
         "durability"
     ]
     assert any(one["check"] == "latest-stale" and "of limit" in one["what"] for one in breaches["first"])
+
+
+@pytest.mark.known_failure("fetch-behind-a-busy-adapter")
+def test_a_fetch_ends_while_one_computers_adapter_is_never_idle(kestrel, environment, tmp_path):
+    answer, program = tmp_path / "answer.json", tmp_path / "panel.py"
+    text = PANEL.format(python=sys.executable, call="fetch_latest()", answer=answer, ask_ms=5)
+    program.write_text(text.replace("json.dump(self.answer,", "json.dump(self.node.now_ns,"))
+    program.chmod(0o755)
+    vehicle = VEHICLE.replace("control = 20", "control = 140, bulk = 6000").replace(
+        '{name = "ping", sender = "sonar", class = "control", bytes = 100, period_ms = 3}',
+        '{name = "ping", sender = "c", class = "control", bytes = 1, period_ms = 5},'
+        '{name = "samples", sender = "c", class = "bulk", bytes = 6, period_ms = 1.75}',
+    )
+    (tmp_path / "vehicle.toml").write_text(
+        "bitrate = 500_000" + vehicle % 'adapter = "stock", reaction_us = 1000'
+    )
+    (tmp_path / "faults.toml").write_text(f"duration_s = 4\nfault = [{crash('panel', 300, 10)}]")
+    kestrel("run", "vehicle.toml", "faults.toml", "--out", "run", cwd=tmp_path, env=environment)
+    with known_breach():
+        assert answer.exists() and json.loads(answer.read_text()) < 3e9

@@ -62,7 +62,7 @@ bus_off() {
 """
 
 
-def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None, shim=None):
+def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None, shim=None, cards=0):
     guest = Guest(folder)
     guest.add_program(binary, "/usr/local/bin/kestrel")
     guest.add_program(shutil.which("tc", path="/usr/sbin:/sbin"), "/usr/local/bin/tc2")
@@ -75,4 +75,4 @@ def run_on_bench(binary, folder, script, vehicle=VEHICLE, program=None, shim=Non
         (guest.root / "in/program.py").write_text(program)
     (guest.root / "in/vehicle.toml").write_text(vehicle)
     (folder / "script").write_text(f"export PYTHONPATH={binary.parent}/python\n{PRELUDE}{script}")
-    return guest.run(folder / "script")
+    return guest.run(folder / "script", cards)

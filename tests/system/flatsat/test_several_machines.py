@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 from benches import ON_X86, run_on_bench
+from known import known_breach
+from runs import json_lines
 
 pytestmark = ON_X86
 
@@ -82,3 +84,35 @@ def test_a_program_outlives_the_reader_of_its_nodes_output(binary, tmp_path):
         kill $reader; stop KILL gw; sleep 0.4
         kill -TERM $first; wait $first; echo $? >exit; stop TERM fc-b fc-c"""
     assert (run_on_bench(binary, tmp_path, script, vehicle, PROGRAM) / "exit").read_text() == "0\n"
+
+
+@pytest.mark.known_failure("unplugged-board-on-the-link")
+def test_a_spare_is_refilled_while_the_board_that_it_replaces_is_on_the_link(binary, kestrel, tmp_path):
+    script = """ip2 link set lo up; export KESTREL_TOKEN=one
+        for i in 0 1 2 3; do ip2 link set can$i up type can bitrate 1000000 restart-ms 10; done
+        on() {
+          kestrel node --can can$1 /in/vehicle.toml $2 --dir $3 --cross-link $4:7400 2>>$3.log &
+          pids="$pids $!"
+        }
+        on 0 fc-a run 127.255.255.255; on 1 fc-b run 127.255.255.255; on 2 fc-c run 127.255.255.255
+        sleep 1.8; ip2 link set can2 down; sleep 0.3
+        on 3 fc-c spare 192.168.7.255; sleep 4; kill -KILL $pids; wait; true"""
+    vehicle = VEHICLE.replace(', {name = "gw"}', "").replace('"gw"', '"fc-a"')
+    out = run_on_bench(binary, tmp_path, script, vehicle, cards=4)
+    held, refilled = (
+        [line["pos"] for line in json_lines(kestrel("log", out / name, status=None).stdout)]
+        for name in ("run", "spare")
+    )
+    assert len(held) > 50 and "the members are fc-a, fc-b, fc-c" in (out / "spare.log").read_text()
+    with known_breach():
+        assert refilled[:50] == held[:50]
+
+
+@pytest.mark.known_failure("two-plans-at-a-first-start")
+def test_computers_that_first_start_with_two_vehicle_files_say_so(binary, tmp_path):
+    script = """start fc-a fc-b gw; sed s/period_ms.=.10/period_ms=20/ /in/vehicle.toml >other.toml
+        kestrel node --can vcan0 other.toml fc-c --dir other 2>fc-c.log & echo $! >/tmp/fc-c
+        sleep 2; stop KILL $all"""
+    out = run_on_bench(binary, tmp_path, script, VEHICLE.replace(", cross_link_mbit_s = 10", ""))
+    with known_breach():
+        assert any("another vehicle file" in (out / f"fc-{seat}.log").read_text() for seat in "abc")

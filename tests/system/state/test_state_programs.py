@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from c_programs import compile_c, flags_for
+from known import known_breach
 from runs import json_lines, summary_of
 from sketches import stream, tables
 
@@ -233,3 +234,13 @@ def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root,
     assert "Replicas10on_entries" in symbols
     assert not re.search(r" U \w*kestrel7vehicle", symbols)
     assert re.findall(HEAP_OR_EXCEPTIONS + "|__throw", symbols) == []
+
+
+@pytest.mark.known_failure("state-waits-for-a-computer")
+def test_replicas_come_into_step_although_a_computer_never_returns(example, fly):
+    edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
+    with (example / "faults.toml").open("a") as file:
+        file.write('\n[[fault]]\nkind = "crash"\nnode = "fc-b"\nat_ms = 2800.5\n')
+    in_step = fly()["states"][0]["in_step"]
+    with known_breach():
+        assert in_step

@@ -166,9 +166,11 @@ def test_a_retention_limit_leaves_nothing_unjudged(both, six, tmp_path):
 @pytest.mark.parametrize("seconds", [[24], [4, 20]])
 def test_a_loss_outlasts_the_retention_limit(kestrel, six, tmp_path, seconds):
     vehicle = changed(six, tmp_path / "v.toml", "[bound]", "[hardware]\ndisk_retention_s = 1\n[bound]")
-    loss = '{kind="power_cycle", disk="old", nodes=["fc-a", "fc-b", "fc-c"], for_ms=5, at_ms=900}'
+    # Twice, since a disk may be cut so near its end that it keeps every accepted message.
+    old = '{kind="power_cycle", disk="old", nodes=["fc-a", "fc-b", "fc-c"], for_ms=5, at_ms=%d}'
+    loss = ["--inject", f"{old % 900}, {old % 906}"]
     run = ["run", vehicle, "--in-process", "--keep", 8, "--out", tmp_path / "run", "--duration"]
-    for duration, options in zip(seconds, [["--inject", loss], ["--resume"]]):
+    for duration, options in zip(seconds, [loss, ["--resume"]]):
         kestrel(*run, duration, *options, status=1)
     summary = checked(kestrel, tmp_path / "run", status=1)
     (lost,) = [one for one in summary["promises"]["durability"]["first"] if one["check"] == "lost"]
@@ -191,7 +193,7 @@ def test_disks_without_marks_can_be_resumed(both):
     both("--duration", 0.1, "--resume")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def test_a_stored_run_of_each_release_can_be_bounded(both, root, tmp_path, release):
     stored = root / "tests/released" / release
     for name in "whole", "kept":

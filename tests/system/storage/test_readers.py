@@ -11,9 +11,8 @@ import tomllib
 import pytest
 
 HUGE = 20 * 10**9
-every_release = pytest.mark.parametrize(
-    "release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
-)
+WITH_OTHER_LIBRARIES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
+every_release = pytest.mark.parametrize("release", [*WITH_OTHER_LIBRARIES, "0.8.0"])
 
 
 @pytest.fixture
@@ -60,7 +59,7 @@ def plausible_headers(size):
     return struct.pack("<4sI", b"KLOG", min(size // 2, 1 << 22)) * (size // 8)
 
 
-@every_release
+@pytest.mark.parametrize("release", WITH_OTHER_LIBRARIES)
 def test_the_version_is_past_the_released_one(kestrel, released):
     """The library is named by its first two numbers, and a program built for another crashes in it."""
     version = kestrel("--version").stdout.split()[1]

@@ -4,6 +4,7 @@ import shutil
 import struct
 
 import pytest
+from known import known_breach
 from running import Running, eventually
 from runs import json_lines, summary_of
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
@@ -154,3 +155,21 @@ def test_a_refill_has_time_for_what_the_disks_have_beyond_the_record(kestrel, ho
     scenario = write_scenario(tmp_path, 7, crash("fc-a", 500, restart_after_ms=20, disk="empty"))
     kestrel("run", six, scenario, "--in-process", "--resume", "--out", backup)
     assert summary_of(backup)["refills"]["replaced"] == 1
+
+
+@pytest.mark.known_failure("reboot-during-a-backup")
+def test_a_copy_resumes_although_a_computer_rebooted_between_its_log_file_and_label(kestrel, hold, tmp_path):
+    image = stream("image", "imu", 16, "slow", bytes=256)
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], image, head="hardware.disk_sync_ms = 20")
+    original = tmp_path / "original"
+    with hold(original, 1, vehicle, "--duration", 60) as run:
+        await_hold(run)
+        for count in range(12):
+            copy(original, backup := tmp_path / f"backup-{count}")
+            kestrel("inject", original, "crash", "node=c0", "restart_after_ms=5")
+            kestrel("step", original, 0.4013)
+            shutil.copy(original / "disks/node-00/00000000.lineage", backup / "disks/node-00")
+            words = "run", vehicle, "--duration", 0.1, "--in-process", "--resume", "--out", backup
+            said = kestrel(*words, status=None).stderr
+            with known_breach():
+                assert "of another run" not in said

@@ -100,7 +100,7 @@ def test_a_change_that_cannot_be_carried_over_touches_nothing(fly, six, tmp_path
     assert contents() == before
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def test_the_disks_of_a_release_resume_with_a_node_added(kestrel, root, tmp_path, release):
     released, run = root / "tests/released" / release, tmp_path / "run"
     shutil.copytree(released / "run", run)

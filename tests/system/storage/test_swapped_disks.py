@@ -282,7 +282,10 @@ def test_a_run_that_is_killed_early_again_and_again_still_resumes(kestrel, six, 
     for kills in range(7):
         fill_segments(run.glob("disks/*/00000000.klog") if kills == 5 else [])
         record = (run / "record.kr").read_bytes()
-        kestrel("run", vehicle, "--duration", 0.24, "--resume", "--out", run, status=None)
+        # No computer knows at its start what was accepted. A blank disk makes them move their limits later.
+        swap = '{kind="crash", node="fc-c", disk="empty", at_ms=100, restart_after_ms=5}'
+        words = ["--inject", swap] * (kills == 5)
+        kestrel("run", vehicle, "--duration", 0.24, *words, "--resume", "--out", run, status=None)
         whole = (run / "record.kr").read_bytes()
         assert len(whole) > len(record)
         info_size = int.from_bytes(whole[len(record) + 4 :][:4], "little")
