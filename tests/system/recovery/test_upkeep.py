@@ -59,6 +59,19 @@ def test_messages_that_overtake_each_other_do_not_swell_a_snapshot(simulate, tmp
     assert summary["accepted"] == 100 and summary["promises"]["recovery"]["verdict"] == "held"
 
 
+@pytest.mark.parametrize("deadline_ms", [12, 100])
+def test_a_crashed_senders_half_sent_messages_cost_no_deadline(simulate, tmp_path, deadline_ms):
+    tiles = [
+        stream(f"tile-{n}", "unit-0", 1000, "one", bytes=256, offset_ms=round(50 + 0.35 * (11 - n), 2))
+        for n in range(12)
+    ]
+    report = stream("report", "unit-1", 5, "one", bytes=100, offset_ms=0)
+    vehicle = write_large(tmp_path, 3, 2, [*tiles, report], "data_bitrate = 8_000_000", one=deadline_ms)
+    for at_ms in 52.8, 53.5, 54.2:
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.2, crash("unit-0", at_ms)))
+        assert summary["late_between_correct"] == 0
+
+
 @pytest.mark.parametrize("lead_ms", [15, 40, 400])
 def test_a_lone_computer_that_starts_first_sends_its_urgent_data(simulate, history_of, tmp_path, lead_ms):
     streams = stream("command", "fc-0", 10, "attitude", offset_ms=0), stream("rate", "unit-0", 10)
