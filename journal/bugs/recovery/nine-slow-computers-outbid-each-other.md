@@ -11,6 +11,6 @@ Gates with software so slow that two replies outlast a stall are refused: with `
 
 **Wrong guess.** Taking an echo for a sign of its caller cured the case, but nine computers with one mailbox and `reaction_us = 1500` still formed no group.
 
-**What is left.** Of 36 vehicles with 3 to 9 computers and reactions of 600 to 3,000 µs, nine still break a promise in a power cycle. Those have nine computers and 1,500 µs or more, or 3,000 µs.
+**Still open.** Of 36 vehicles with 3 to 9 computers and reactions of 600 to 3,000 µs, nine still break a promise in a power cycle. Those have nine computers and 1,500 µs or more, or 3,000 µs.
 
-**Tests.** `test_nine_slow_computers_start_again_after_a_power_cycle` and `test_gates_that_are_too_slow_for_any_group_are_refused`.
+**Tests.** `test_nine_slow_computers_start_again_after_a_power_cycle` and `test_gates_that_are_too_slow_for_any_group_are_refused`. `test_slow_software_with_one_mailbox_excludes_nobody_without_a_fault` is expected to fail.

@@ -15,10 +15,16 @@
 | [K24](K24.md): a decoded capture has gaps | closed | [`test_decode_times.py`](../../../tests/system/tools/test_decode_times.py) |
 | [K25](K25.md): other tools reject or misread our length codes | no breach | [`test_python_can_reads_the_default_protocol_without_its_length_codes`](../../../tests/system/tools/test_export.py) |
 | [K57](K57.md): the fixed slice of the campaign is too gentle | open | [`test_fixed_slice_is_beyond_the_bound_for_a_tenth_of_its_time`](../../../tests/system/tools/test_campaign.py) |
+| [aimed-campaign-hangs-on-a-worker-that-a-program-forks-in-a-branch](aimed-campaign-hangs-on-a-worker-that-a-program-forks-in-a-branch.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
+| [aimed-campaign-passes-a-program-that-failed-its-rehearsal](aimed-campaign-passes-a-program-that-failed-its-rehearsal.md) | closed | [`test_a_failed_rehearsal_fails_the_campaign`](../../../tests/system/tools/test_seen_failures.py) |
+| [aimed-campaign-says-not-tried-of-a-trigger-that-fired](aimed-campaign-says-not-tried-of-a-trigger-that-fired.md) | closed | [`test_a_trigger_that_only_the_drawn_faults_fire_counts_as_tried`](../../../tests/system/tools/test_seen_failures.py) |
 | [another-runs-disk-passes-if-it-shares-no-entry](another-runs-disk-passes-if-it-shares-no-entry.md) | closed | [`UnnamedDisks.TwoThatShareNoEntryWaitForTheThird`](../../../tests/flatsat/run_roll_test.cpp) |
 | [any-local-user-commands-through-the-link](any-local-user-commands-through-the-link.md) | closed | [`test_another_user_commands_only_if_named`](../../../tests/system/ground/test_ground_link.py) |
-| [branches-inherit-a-file-that-an-earlier-branch-replaced](branches-inherit-a-file-that-an-earlier-branch-replaced.md) | closed |  |
+| [branch-loses-the-file-locks-that-its-programs-hold](branch-loses-the-file-locks-that-its-programs-hold.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
+| [branches-inherit-a-file-that-an-earlier-branch-replaced](branches-inherit-a-file-that-an-earlier-branch-replaced.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
+| [branches-share-an-fmus-temporary-files-and-miss-a-bug](branches-share-an-fmus-temporary-files-and-miss-a-bug.md) | closed | [`test_each_branch_has_its_own_files_of_an_fmu`](../../../tests/system/devices/test_fmus.py) |
 | [campaign-crashes-shrinking-a-chain](campaign-crashes-shrinking-a-chain.md) | closed | [`Shrink.KeepsEachChainWithItsOwnStreams`](../../../tests/campaign/campaign_test.cpp) |
+| [campaign-does-not-shrink-a-vehicle-that-has-a-state](campaign-does-not-shrink-a-vehicle-that-has-a-state.md) | closed | [`test_a_vehicle_that_has_a_state_is_shrunk`](../../../tests/system/tools/test_seen_failures.py) |
 | [campaign-fails-vehicle-with-retired-node](campaign-fails-vehicle-with-retired-node.md) | closed | [`test_campaign_retired.py`](../../../tests/system/tools/test_campaign_retired.py) |
 | [campaign-forgets-a-check-before-a-kill](campaign-forgets-a-check-before-a-kill.md) | closed | [`test_a_campaign_keeps_a_check_that_failed_before_a_kill`](../../../tests/system/tools/test_kept_failures.py) |
 | [campaign-forgets-a-crash-before-another-nodes-kill](campaign-forgets-a-crash-before-another-nodes-kill.md) | closed | [`test_a_campaign_keeps_a_crash_that_came_before_another_nodes_kill`](../../../tests/system/tools/test_kept_failures.py) |
@@ -69,6 +75,7 @@
 | [junit-refuses-a-named-pipe](junit-refuses-a-named-pipe.md) | closed | [`test_junit_goes_through_a_pipe`](../../../tests/system/tools/test_pipeline.py) |
 | [junit-stays-green-after-bad-input](junit-stays-green-after-bad-input.md) | closed | [`test_earlier_results_do_not_outlast_a_mistake`](../../../tests/system/tools/test_pipeline.py) |
 | [link-says-0-packets-dropped-after-losing-thousands](link-says-0-packets-dropped-after-losing-thousands.md) | closed | [`test_an_interrupted_link_counts_what_it_has_lost`](../../../tests/system/ground/test_ground_link.py) |
+| [merge-passes-a-damaged-shard-that-ran-out-of-time](merge-passes-a-damaged-shard-that-ran-out-of-time.md) | closed | [`test_a_damaged_line_is_not_excused_by_a_lack_of_time`](../../../tests/system/tools/test_seen_failures.py) |
 | [merge-passes-a-stale-shard-of-new-vehicles](merge-passes-a-stale-shard-of-new-vehicles.md) | closed | [`test_merge_refuses_a_shard_of_new_vehicles_that_is_behind`](../../../tests/system/tools/test_kept_failures.py) |
 | [merge-passes-shards-of-an-older-python-module](merge-passes-shards-of-an-older-python-module.md) | closed | [`test_merge_goes_by_the_programs_and_their_modules_and_not_by_their_folders`](../../../tests/system/tools/test_kept_failures.py) |
 | [merge-refuses-campaign-shards-from-another-folder](merge-refuses-campaign-shards-from-another-folder.md) | closed | [`test_merge_goes_by_the_programs_and_their_modules_and_not_by_their_folders`](../../../tests/system/tools/test_kept_failures.py) |
@@ -89,6 +96,7 @@
 | [saved-failure-replays-only-where-it-was-found](saved-failure-replays-only-where-it-was-found.md) | closed | [`test_moved_failures.py`](../../../tests/system/tools/test_moved_failures.py) |
 | [setup-lacks-venv-and-make](setup-lacks-venv-and-make.md): two steps of the manual failed on a bare Debian | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
 | [shard-forgets-a-failure-after-a-resume-or-a-moved-folder](shard-forgets-a-failure-after-a-resume-or-a-moved-folder.md) | closed | [`test_a_shard_keeps_a_failure_through_a_resume_or_a_move`](../../../tests/system/tools/test_kept_failures.py) |
+| [shrinking-swaps-a-programs-failure-for-another-that-never-happened](shrinking-swaps-a-programs-failure-for-another-that-never-happened.md) | closed | [`test_shrinking_keeps_the_failure_and_the_commands`](../../../tests/system/tools/test_seen_failures.py) |
 | [signed-initial-raw-pattern-refused](signed-initial-raw-pattern-refused.md): a signed `initial_raw` of 128 was refused | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
 | [slow-trial-start-overwrites-the-users-real-file](slow-trial-start-overwrites-the-users-real-file.md) | closed | [`test_a_slow_trial_start_leaves_the_real_directory_alone`](../../../tests/system/tools/test_working_copies.py) |
 | [small-files-behind-a-link-or-an-x-bit-are-shared-by-all-runs](small-files-behind-a-link-or-an-x-bit-are-shared-by-all-runs.md) | closed | [`test_every_kind_of_change_is_the_runs_own_and_is_kept`](../../../tests/system/tools/test_working_copies.py) |
@@ -96,6 +104,7 @@
 | [socketcand-refuses-savvycan-frames](socketcand-refuses-savvycan-frames.md): signed hex was refused | closed | [`socketcand_test.cpp`](../../../tests/bridge/socketcand_test.cpp) |
 | [status-and-watch-forget-a-failure](status-and-watch-forget-a-failure.md) | closed | [`test_status_shows_a_failure_after_its_bus_has_died_and_in_a_resume`](../../../tests/system/tools/test_kept_failures.py) |
 | [system-install-hides-the-python-package](system-install-hides-the-python-package.md): Python did not find the installed package | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
+| [timed-campaign-forgets-finished-seeds-and-their-failures-when-resumed](timed-campaign-forgets-finished-seeds-and-their-failures-when-resumed.md) | closed | [`test_a_timed_campaign_goes_on_from_the_runs_that_it_had_finished`](../../../tests/system/tools/test_seen_failures.py) |
 | [vcd-stays-stuck-after-repair](vcd-stays-stuck-after-repair.md): a repaired bus stayed dead in the VCD | closed | [`test_export.py`](../../../tests/system/tools/test_export.py) |
 | [wait-gives-another-nodes-line](wait-gives-another-nodes-line.md) | closed | [`test_a_wait_gives_only_what_its_own_node_has_delivered`](../../../tests/system/ground/test_send.py) |
 | [xtce-that-real-readers-misread](xtce-that-real-readers-misread.md): a number with one label, and an opcode after a little-endian argument | closed | [`test_a_number_with_a_label_is_read_in_sequence_at_any_value`](../../../tests/system/ground/test_xtce.py) |
