@@ -85,3 +85,8 @@ A script in the working directory now runs from the copy, since `Path(__file__).
 
 At first a fleet synced its whole copy. In the checkout that took 12.6 s of wall time against 1.5 s, since it waited for all that others had written to the volume.
 Now it syncs what it has restored, and the mere copies only if they are few. The stamp leaves out the size, so that a copy which a power loss empties is still known for a copy.
+
+### What is still open
+
+- A walk that follows no links, such as `find`'s, passes a stand-in by unnoticed, so a failing program can pass. To refuse any run that has listed a folder with stand-ins would refuse every Python script beside a `.git`, since an import lists its folder. It has not been built.
+- A script's copy has a longer path than the original, which may be too long for a Unix socket beside it. That is a new fault, and loud. The script's old place let every run write to the user's files, silently.

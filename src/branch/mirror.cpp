@@ -39,10 +39,9 @@ os::FileStamp Mirror::original_of(const os::FileStamp& stamp) const {
   return found == originals_.end() ? stamp : found->second.stamp;
 }
 
-bool Mirror::is_copy_of(const fs::path& copy, const struct stat& original) const {
-  const auto found = originals_.find(os::stamp_of(os::status_of(copy)));
-  return found != originals_.end() && found->second.had_settled &&
-         found->second.stamp == os::stamp_of(original);
+bool Mirror::is_copy_of(const fs::path& copy, const os::FileStamp& original) const {
+  const auto found = originals_.find(os::stamp_of(copy, os::status_of(copy)));
+  return found != originals_.end() && found->second.had_settled && found->second.stamp == original;
 }
 
 void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) {
@@ -62,7 +61,8 @@ void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) {
     }
     if (!(S_ISREG(status.st_mode) || S_ISLNK(status.st_mode)) || status.st_nlink > 1)
       throw Uncopyable("a program has made a hard link, a socket or a pipe among its files");
-    if (has_copy && is_copy_of(place, status)) continue;
+    const os::FileStamp stamp = os::stamp_of(entry, status);
+    if (has_copy && is_copy_of(place, stamp)) continue;
     remove_all(place);
     if (S_ISLNK(status.st_mode)) {
       copy_symlink(entry, place);
@@ -70,8 +70,8 @@ void Mirror::bring_up_to_date(const fs::path& from, const fs::path& to) {
       os::copy_file(os::Fd(os::checked(::open(entry.c_str(), O_RDONLY | O_CLOEXEC), entry.c_str())), status,
                     place);
     }
-    originals_[os::stamp_of(os::status_of(place))] = {os::stamp_of(status),
-                                                      os::nanoseconds_in(status.st_ctim) < settled_ns_};
+    originals_[os::stamp_of(place, os::status_of(place))] = {
+        stamp, os::nanoseconds_in(status.st_ctim) < settled_ns_};
   }
   for (const std::string& name : copies) remove_all(to / name);
   last_write_time(to, last_write_time(from));

@@ -36,7 +36,7 @@ class Mirror {
   };
 
   void bring_up_to_date(const std::filesystem::path& from, const std::filesystem::path& to);
-  [[nodiscard]] bool is_copy_of(const std::filesystem::path& copy, const struct stat& original) const;
+  [[nodiscard]] bool is_copy_of(const std::filesystem::path& copy, const os::FileStamp& original) const;
 
   std::filesystem::path usual_;
   std::filesystem::path moved_;

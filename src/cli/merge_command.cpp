@@ -8,6 +8,7 @@
 #include "fleet/roll.hpp"
 #include "junit/junit.hpp"
 #include "os/output.hpp"
+#include "shard/working_copy.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -68,6 +69,7 @@ class MergeCommand : public Command {
             {"--out", &out_, "Where the report goes (default: the first DIR)"},
             {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            {"--send", &shard::copy_settings().sent, "As for the campaign, whose failures are flown again"},
             baseline_argument(baseline_),
             min_judged_argument(options_.gate.least_judged),
             {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},

@@ -59,7 +59,7 @@ int run_in_own_directory(const sim::Job& job, const sim::RunOptions& options, co
                                              .is_durable = true});
     status = sim::run(job, watching(*copy, options, lack_note));
     if (lack_note.empty()) copy->require_sufficient();
-    if (lack_note.empty() && exists(run)) copy->keep_changes(run / link::kWorkingFiles);
+    if (exists(run)) copy->keep_changes(run / link::kWorkingFiles);
   } catch (const shard::CopyError&) {
     if (copy) withdraw_verdict(options);
     close_own_directory(run);

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <vector>
 
 #include "link/process_state.hpp"
@@ -109,6 +110,18 @@ bool shares_memory(const fs::path& moved) {
   return false;
 }
 
+// The copy's mapping would show the trunk's file, whatever the branch writes to its own. Libraries are
+// spared, since nothing writes to one that is loaded.
+bool maps_own_data(const fs::path& moved) {
+  std::map<std::string, bool> has_code;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const std::string file = line.substr(std::min(line.find('/'), line.size()));
+    if (is_under(file, moved)) has_code[file] |= line.at(line.find(' ') + 3) == 'x';
+  }
+  return !std::ranges::all_of(has_code, [](const auto& file) { return file.second; });
+}
+
 bool has_children() {
   siginfo_t any{};
   return ::waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
@@ -132,6 +145,7 @@ SelfCopy copy_self(std::span<const int> own, const fs::path& moved, const fs::pa
     return {-1, std::move(obstacle)};
   if (has_children()) return {-1, "has started another process"};
   if (shares_memory(moved)) return {-1, "has shared memory"};
+  if (maps_own_data(moved)) return {-1, "has one of its run's files mapped"};
   if (has_timers()) return {-1, "has a timer of the operating system's"};
   if (has_pending_signals()) return {-1, "has a signal waiting"};
   const pid_t parent = ::getpid();

@@ -102,7 +102,8 @@ class Gatherer {
       if (is_folder && (status.st_mode & S_IRWXU) != S_IRWXU) ::chmod(file.c_str(), status.st_mode | S_IRWXU);
       const auto given = given_.stamps.find(name);
       if (given != given_.stamps.end()) found_.insert(name);
-      const os::FileStamp stamp = original_ ? original_(os::stamp_of(status)) : os::stamp_of(status);
+      const os::FileStamp own = os::stamp_of(file, status);
+      const os::FileStamp stamp = original_ ? original_(own) : own;
       const bool is_same =
           given != given_.stamps.end() &&
           (is_folder ? os::mode_in(given->second) == status.st_mode : given->second == stamp);

@@ -28,7 +28,7 @@ void infer_stamps(Given& given, const Json& list) {
         : entry.is_directory()
             ? given.stamps.contains(name) || lies_in(given.top, entry)
             : copy != copies.end() && *copy == entry.last_write_time().time_since_epoch().count();
-    if (is_given) given.stamps[name] = os::stamp_of(os::status_of(entry));
+    if (is_given) given.stamps[name] = os::stamp_of(entry, os::status_of(entry));
   }
 }
 

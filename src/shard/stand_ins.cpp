@@ -21,6 +21,10 @@ void forget_uses(const fs::path& link) {
 
 bool was_followed(const fs::path& link) { return os::status_of(link).st_atim.tv_sec != 0; }
 
+bool was_used_in(const fs::path& folder) {
+  return was_followed(folder / kCircle) && !was_followed(folder / kBaitsCircle);
+}
+
 }  // namespace
 
 StandIns::StandIns(const fs::path& folder, const fs::path& bait) : folder_(folder) {
@@ -63,8 +67,15 @@ void StandIns::make(const fs::path& place) {
   create_symlink(way / kCircle, place);
 }
 
-bool StandIns::were_used() const {
-  return was_followed(folder_ / kCircle) && !was_followed(folder_ / kBaitsCircle);
+bool StandIns::were_used() const { return was_used_in(folder_); }
+
+bool StandIns::were_used(const fs::path& bait) {
+  std::error_code none;
+  // Beside it, they may have been moved with it.
+  for (const fs::path& folder : {bait.parent_path(), read_symlink(bait, none).parent_path()}) {
+    if (folder.is_absolute() && is_symlink(folder / kCircle, none)) return was_used_in(folder);
+  }
+  return false;
 }
 
 bool StandIns::is_one(const fs::path& target) { return target.is_absolute() && target.filename() == kCircle; }

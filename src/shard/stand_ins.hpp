@@ -18,6 +18,9 @@ class StandIns {
   // It cannot tell once something else, such as a backup, has gone through all the folders.
   [[nodiscard]] bool were_used() const;
 
+  // Likewise, for those that a killed process has left.
+  static bool were_used(const std::filesystem::path& bait);
+
   // From a link's target.
   static bool is_one(const std::filesystem::path& target);
   // Good enough to name one, once were_used(). False for anything else.

@@ -18,6 +18,9 @@ namespace fs = std::filesystem;
 
 // In the root, on their way to their folder.
 constexpr const char* kKept = "kept";
+constexpr const char* kBait = "bait";
+// Among the changes of a flight that lacked a file. No later flight may build on what that did.
+constexpr const char* kSpoilt = ".kestrel-spoilt";
 
 auto or_copy_error(const char* doing, const auto& step) try {
   return step();
@@ -48,8 +51,9 @@ std::map<std::string, fs::path> own_scripts(const vehicle::Programs& programs) {
     const fs::path file = words[0];
     if (!file.is_absolute() || !is_regular_file(file, missing) || scripts.contains(file)) continue;
     const fs::path real = canonical(file.parent_path()) / file.filename();
-    if (lies_in(real, fs::current_path()) && !copy_settings().decoys.contains(real) && is_script(real))
-      scripts[file] = real;
+    const bool is_inside =
+        lies_in(real, fs::current_path()) || lies_in(file.lexically_normal(), fs::current_path());
+    if (is_inside && !copy_settings().decoys.contains(real) && is_script(real)) scripts[file] = real;
   }
   return scripts;
 }
@@ -82,6 +86,11 @@ void replace_folder(const fs::path& folder, const fs::path& kept) {
 
 // Until the list has gone, the copy has all the changes, and from then on `kKept` has.
 void commit(const fs::path& root, Gathered gathered, const fs::path& folder) {
+  if (!gathered.moved_stand_in.empty() || StandIns::were_used(root / kBait)) {
+    create_directories(root / kKept);
+    if (!std::ofstream(root / kKept / kSpoilt)) os::checked(-1, root.c_str());
+    gathered.made.push_back(root / kKept);
+  }
   gathered.made.insert(gathered.made.begin(), root);
   os::sync_all(gathered.made);
   fs::remove_all(folder);
@@ -109,17 +118,23 @@ WorkingCopy::WorkingCopy(const fs::path& root, const vehicle::Programs& programs
     permissions(root_, fs::perms::owner_all);
     given_.tree = root_ / kCopiedTree;
     given_.top = copy_of(fs::current_path());
-    stand_ins_.emplace(options.outside_branches.empty() ? root_ : options.outside_branches, root_ / "bait");
+    stand_ins_.emplace(options.outside_branches.empty() ? root_ : options.outside_branches, root_ / kBait);
     std::map<std::string, fs::path> scripts = own_scripts(programs);
     Wishes wishes = wishes_of(programs, scripts);
     const bool resumes = is_directory(options.earlier);
+    if (resumes && exists(options.earlier / kSpoilt)) {
+      throw CopyError(fmt::format(
+          "in its last flight a program used a file that had not been copied, so what it did then cannot be "
+          "trusted; start a new fleet with --send. To resume all the same, delete {}",
+          (options.earlier / kSpoilt).string()));
+    }
     if (resumes) std::ranges::copy(folders_of_changes(options.earlier), std::back_inserter(wishes.near));
     const CopyPlan plan = plan_copy(wishes, root_);
     for (const auto& [real, planned] : plan) make(real, planned);
     // Only now, since a file's stamp changes as it gets a second name.
     for (const auto& [real, planned] : plan) {
       if (struct stat status{}; real != "/" && ::lstat(copy_of(real).c_str(), &status) == 0)
-        given_.stamps.emplace_hint(given_.stamps.end(), real.substr(1), os::stamp_of(status));
+        given_.stamps.emplace_hint(given_.stamps.end(), real.substr(1), os::stamp_of(copy_of(real), status));
     }
     if (resumes) restore_changes(options.earlier, given_);
     if (options.is_durable) make_durable();
@@ -187,7 +202,8 @@ void WorkingCopy::make_durable() const {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(given_.tree)) {
     if (entry.is_symlink() || entry.is_other()) continue;
     const auto given = given_.stamps.find(entry.path().lexically_relative(given_.tree));
-    const bool is_copy = given != given_.stamps.end() && given->second == os::stamp_of(os::status_of(entry));
+    const bool is_copy =
+        given != given_.stamps.end() && given->second == os::stamp_of(entry, os::status_of(entry));
     (is_copy ? copies : made).push_back(entry);
   }
   if (copies.size() <= kFewCopies) made.insert(made.end(), copies.begin(), copies.end());
@@ -216,7 +232,8 @@ std::string WorkingCopy::lack() const {
   return words_for_stand_in(used.empty() ? "a file or folder" : fmt::format("{}", fmt::join(used, " and ")));
 }
 
-void WorkingCopy::keep_changes(const fs::path& folder, const OriginalStamp& original) const {
+void WorkingCopy::keep_changes(const fs::path& folder, const OriginalStamp& original) {
+  decoys_.reset();  // a stamp may read them
   const fs::path moved = or_copy_error("keep what the programs wrote", [&] {
     const Gathered gathered = gather_changes(given_, root_ / kKept, original);
     options_.is_durable ? commit(root_, gathered, folder) : replace_folder(folder, root_ / kKept);

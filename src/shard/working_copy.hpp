@@ -47,7 +47,7 @@ class WorkingCopy {
   // Does that, and throws any lack.
   void require_sufficient() const;
   // Puts what they have changed in that folder, in place of what it holds.
-  void keep_changes(const std::filesystem::path& folder, const OriginalStamp& original = {}) const;
+  void keep_changes(const std::filesystem::path& folder, const OriginalStamp& original = {});
   // Likewise, for a durable copy that a killed process has left. It may itself be killed, and called again.
   static void recover_changes(const std::filesystem::path& root, const std::filesystem::path& folder);
 

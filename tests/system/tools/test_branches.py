@@ -47,6 +47,12 @@ PROGRAMS = {
     "a replaced file": ("", "open('active').read()", "shutil.copy2('safe', 'active')", None),
     "a temporary file": ("", f"os.path.exists({TEMPORARY})", f"open({TEMPORARY}, 'w')", None),
     "a lock": ("fcntl.flock(held := open('active'), fcntl.LOCK_EX)", "is_locked()", "", "holds a lock"),
+    "a mapping": (
+        "import mmap\nview = mmap.mmap(os.open('active', os.O_RDONLY), 0, mmap.MAP_PRIVATE)",
+        "os.write(os.open('active', os.O_WRONLY), b'7') and view[0]",
+        "",
+        "files mapped",
+    ),
     "an alarm": ("signal.alarm(999)", "signal.alarm(0) > 0", "", "has a timer"),
     "a timer": (
         "libc.timer_create(0, None, ctypes.byref(timer))",

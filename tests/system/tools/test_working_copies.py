@@ -8,6 +8,7 @@ import subprocess
 import sys
 
 import pytest
+from known import known_breach
 from preload import preload
 from running import eventually
 
@@ -246,6 +247,40 @@ def test_a_copy_is_private_and_a_new_fleet_keeps_a_killed_ones_files(desk, flyin
     assert [path.stat().st_mode & 0o777 for path in (kept, kept / "keys")] == [0o700, 0o750]
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_flight_that_lacked_a_file_is_not_resumed(desk, flying, is_killed):
+    desk.put({".git/HEAD": ""})
+    guess = "os.path.exists('state') or open('state', 'w').write(str(os.path.exists('.git/HEAD')))"
+    desk.program("")
+    desk.fly(*FLEET)
+    if is_killed:
+        flying([*FLEET, "--resume"], guess).kill()
+    else:
+        desk.program(guess)
+        desk.fly(*FLEET, "--resume", status=2)
+    resume = *FLEET, "--resume", "--send", ".git"
+    eventually(lambda: "cannot be trusted" in desk.fly(*resume, status=2).stderr, "the refusal")
+
+
+def test_a_script_behind_a_link_runs_from_the_copy(desk):
+    desk.program("open(Path(__file__).with_name('boots'), 'a').write('x')")
+    desk.put({"vehicle.toml": VEHICLE.replace("unit.py", "fsw/unit.py"), "../fsw/boots": ""})
+    (desk.folder / "unit.py").rename(desk.home / "fsw/unit.py")
+    (desk.folder / "fsw").symlink_to("../fsw")
+    desk.fly(*WAYS["campaign"][0])
+    assert (desk.home / "fsw/boots").read_text() == ""
+    assert (desk.out / "files/seed-2/parent/fsw/boots").read_text() == "x"
+
+
+@pytest.mark.parametrize("way", ["campaign", "fleet"])
+def test_a_write_through_a_mapping_is_kept_on_any_volume(desk, other_volume, way):
+    desk.program("import mmap\nimage = mmap.mmap(os.open('image', os.O_RDWR), 0)\nimage[0] += 1")
+    desk.put({"image": "0"})
+    desk.out = other_volume / "out"
+    desk.fly(*WAYS[way][0])
+    assert (desk.out / WAYS[way][1] / "image").read_text() == "1"
+
+
 def test_a_resume_syncs_what_it_restores_and_what_it_keeps(desk, tmp_path):
     desk.program("os.path.exists('gain') or open('gain', 'w').write('7')")
     desk.fly(*FLEET)
@@ -289,3 +324,22 @@ def test_the_files_of_a_fleet_of_0_8_0_are_resumed(desk, left):
     before = contents(desk.home)
     desk.fly(*FLEET, "--resume")
     assert contents(desk.home) == before
+
+
+@pytest.mark.known_failure("only a program that follows a stand-in is noticed")
+def test_a_walk_that_follows_no_links_does_not_pass_for_lack_of_a_file(desk):
+    desk.program("assert not any(one.is_file(follow_symlinks=False) for one in os.scandir('cases'))")
+    desk.put({"cases/huge": ""})
+    os.truncate(desk.folder / "cases/huge", 33 << 20)
+    status = desk.fly(*WAYS["campaign"][0], status=None).returncode
+    with known_breach():
+        assert status != 0
+
+
+@pytest.mark.known_failure("a copy's path is longer than its original's")
+def test_a_script_can_bind_a_socket_beside_itself(desk):
+    name = "s" * max(1, 107 - len(f"{desk.folder}/"))  # the longest that its real folder allows
+    desk.program(f"import socket\nsocket.socket(socket.AF_UNIX).bind(os.path.dirname(__file__) + '/{name}')")
+    status = desk.fly(*WAYS["campaign"][0], status=None).returncode
+    with known_breach():
+        assert status == 0
