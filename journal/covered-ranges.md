@@ -45,10 +45,23 @@ In a sparse chunk each entry tells how many positions it skips, in 1 bit or abou
 | 1,500 tables beside a link of 0.6 Mbit/s | 860 | 0 |
 | 200 settings beside a link of 0.2 Mbit/s | 72 | 0 |
 
+## A wrong guess
+
+I took the holes beside a dead computer for harmless, as they are no worse than without a limit. But the limit used to hide them, and now each era left a covered range between two gaps.
+With five computers, one of them dead, and 0.2 s of retention, a refill took:
+
+| restarts | 0.8.0 | each range listed | only those with a last message | and the holder's table follows its limit |
+| --- | --- | --- | --- | --- |
+| 20 | 0.13 s | 0.39 s | 0.12 s | 0.12 s |
+| 150 | 0.15 s | 2.07 s, which broke Recovery | 1.02 s | 0.34 s |
+
+A disk cannot cover those holes, since the dead computer may have the only copy of an accepted entry there. So it tells of no range between two gaps that has nothing to give.
+What is left at 150 restarts I did not trace. The other holders' rows are out of date after their trims, which may be it.
+
 ## What it costs
 
 - A new kind of block, of about 70 bytes and 10 for each last message, once a second. A long one comes more seldom. Earlier releases step over it. Runs without a limit write none.
 - A seal reads the entries that the limit passes, unless a whole file's summary will do.
-- Beside a dead computer, the hole after each era stays uncovered, so lists grow with the restarts as they do without a limit. The limit used to hide those holes.
-- The first start on disks of 0.8.0 takes some rounds of lists, about one for every 25 last messages, and `fetch_latest` waits for them.
+- Beside a dead computer, the hole after each era stays uncovered. See below.
+- The first start on disks of 0.8.0 takes a round or two of lists, and `fetch_latest` waits for them. If the disks differ in their last messages, or a computer is away, it takes about one for every 25 last messages: see [the bug](bugs/durability/swaps-after-an-upgrade-lose-last-messages.md).
 - If every copy of a last message is destroyed, the disks end by covering its place without it, as before.

@@ -48,6 +48,16 @@ void LastMessages::drop_superseded(const Latest& later) {
   });
 }
 
+std::optional<Range> LastMessages::shown_from(Position from, Position limit) const {
+  const std::vector<Range>& ranges = covered_.ranges();
+  for (auto range = std::ranges::upper_bound(ranges, from, {}, &Range::end); range != ranges.end(); ++range) {
+    const auto last = kept_.lower_bound(range->first);
+    if (range->first == 0 || range->end == limit || (last != kept_.end() && last->first < range->end))
+      return Range{std::max(range->first, from), range->end};
+  }
+  return std::nullopt;
+}
+
 Manifest LastMessages::manifest() const {
   Manifest manifest{.covered = covered_, .safe = safe_.without(covered_)};
   for (const auto& [position, stream] : kept_) manifest.kept.note(stream, position);

@@ -27,6 +27,9 @@ class LastMessages {
   [[nodiscard]] Manifest manifest() const;
   [[nodiscard]] std::size_t manifest_bytes() const;
   [[nodiscard]] const RangeSet& covered() const { return covered_; }
+  // The lowest range from there on that is worth telling of. One between two gaps that has no last message is
+  // not: beside a dead computer each era leaves such a one, and lists would grow with the restarts.
+  [[nodiscard]] std::optional<Range> shown_from(Position from, Position limit) const;
   [[nodiscard]] RangeSet uncovered(Position limit) const { return RangeSet({0, limit}).without(covered_); }
   // Entries that f+1 disks have synced, so that their places can never be closed.
   [[nodiscard]] const RangeSet& safe() const { return safe_; }

@@ -155,6 +155,21 @@ TEST_F(Cover, IsGivenUpIfAnEntryThatPassedForSafeIsClosed) {
   EXPECT_NE(log->passes(), 0);
 }
 
+// As beside a dead computer, without which no hole is closed.
+TEST_F(Cover, ErasThatLeaveNoLastMessageMakeOneGap) {
+  Position setting = 0;
+  for (int era = 0; era < 50; ++era) {
+    end += 1000;
+    if (era == 20) setting = add(kSetting);
+    fly(5);
+  }
+  fly(100);
+  std::vector<Position> firsts;
+  for (auto range = log->covered_from(0, false); range; range = log->covered_from(range->end, false))
+    firsts.push_back(range->first);
+  EXPECT_THAT(firsts, ElementsAre(0, setting, end - 105));
+}
+
 TEST_F(Cover, NoOldOrDamagedDiskCoversALastMessageThatItLacks) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     medium = std::make_shared<BadSectors>();

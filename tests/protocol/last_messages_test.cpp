@@ -146,6 +146,28 @@ TEST_F(LastMessagesBench, ArePooledFromDisksThatCoverNothing) {
   for (const NodeId id : {0, 1, 2}) EXPECT_THAT(kept_by(id), ElementsAre(mode, sample));
 }
 
+TEST_F(LastMessagesBench, AreCoveredWithoutACopyByDisksThatCoverNothingButAgree) {
+  for (const NodeId id : {0, 1, 2}) {
+    media.at(id) = disk::memory_medium();
+    disk::Buffer bytes;
+    for (const Position position : {mode, sample, end - 1}) {
+      disk::Run one{position, {}};
+      one.add(log.at(position).is_view() ? log.at(position) : message(log.at(position).stream, position));
+      disk::append_run(bytes, bytes.size(), {1, end - 1}, one);
+    }
+    ASSERT_TRUE(media.at(id)->write(0, 0, bytes));
+    restart(id);
+  }
+  // A range for each would crowd the rest of the log out of the lists.
+  for (int step = 0; step < 200; ++step) {
+    run(250us);
+    for (const NodeId id : {0, 1, 2})
+      EXPECT_TRUE(covers_all(*node(id).store) || !node(id).store->covered_from(0, false));
+  }
+  for (const NodeId id : {0, 1, 2}) EXPECT_TRUE(covers_all(*node(id).store));
+  EXPECT_THAT(chunks, IsEmpty());
+}
+
 TEST_F(LastMessagesBench, AreNotReplacedByAnOldDisksEntryInAHoleThatTheLimitHasPassed) {
   order(kMode, 0b001);
   node(0).store->sync();

@@ -53,6 +53,18 @@ def test_swaps_at_the_promised_pace_lose_no_last_message(
     assert next(line["pos"] for line in log if line.get("stream") == "tick") > 2 * count
 
 
+def test_restarts_beside_a_dead_computer_leave_the_refill_its_pace(simulate, tmp_path):
+    """Their holes cannot be closed, so no disk covers them. The spare capacity needs 0.1 s."""
+    streams = stream("tick", "sensor", 0.6), *settings(20, 8, 3)
+    head = "[hardware]\ndisk_retention_s = 0.2"
+    vehicle = write_vehicle(tmp_path, list("abcde"), ["sensor"], *streams, head=head)
+    faults = [crash("e", 300), swap("a", 7000)]
+    for at_ms in range(500, 6500, 300):
+        faults += [fault("power_cycle", at_ms, for_ms=5), crash("e", at_ms + 6)]
+    refills = simulate(vehicle, write_scenario(tmp_path, 7.5, *faults))["refills"]
+    assert refills["whole"] == 1 and refills["slowest_us"] < 200_000
+
+
 def test_no_limit_passes_what_has_yet_to_be_accepted(kestrel, history_of, tmp_path):
     """The first log file is sealed at 3.2 s, while only its disk can be written."""
     vehicle = vehicle_with(tmp_path, stream("image", "sensor", 0.8, bytes=256), head=FD)

@@ -220,7 +220,7 @@ void Copier::poll_server(Alarm alarm) {
     if (here.lackers == 0 || own_need_->scarcity > here.scarcity) sender_.cancel();
   }
   for (sender_.offer_frames(); sender_.hungry(); sender_.offer_frames()) {
-    table_.on_limit(context_.seat, store().retained_from());
+    table_.on_limit(context_.seat, store());
     const auto need = table_.next(standing_.present, own(), sender_.busy() ? made_ : Range{});
     if (!need) break;
     // A disk with a higher limit can take only last messages there.
