@@ -106,7 +106,7 @@ TEST_F(LastMessagesBench, AreNotVouchedForWhileTheirOnlyHolderIsAway) {
   EXPECT_EQ(node(0).refiller.heritage(), Heritage::partial);
   EXPECT_EQ(fetch_latest().provisional, 0);
   set_view(kComputers);
-  run(500ms);
+  run(50ms);
   for (const NodeId id : {0, 1}) EXPECT_THAT(kept_by(id), ElementsAre(sample, mode));
   EXPECT_EQ(fetch_latest().provisional, std::nullopt);
 }
