@@ -1,7 +1,7 @@
 """Urgent streams that are spread evenly share their rounds, however close they come."""
 
 import pytest
-from large_vehicles import computers, staggered, write_large
+from large_vehicles import computers, staggered, units, write_large
 
 
 @pytest.mark.parametrize(
@@ -17,3 +17,12 @@ def test_their_vouches_do_not_fill_the_bus(simulate, tmp_path, head, count, size
     ]
     summary = simulate(write_large(tmp_path, 5, 43, streams, head, attitude=4.5), "--duration", 0.3)
     assert summary["bus_load"]["a"] < 0.9
+
+
+@pytest.mark.parametrize("apart_ms", [0.03, 0.08, 0.11])
+def test_a_dense_chain_keeps_its_one_round(simulate, tmp_path, apart_ms):
+    streams = [
+        one | {"offset_ms": round(n * apart_ms, 2)}
+        for n, one in enumerate(staggered(16, units(12), "rate", 4))
+    ]
+    assert simulate(write_large(tmp_path, 3, 12, streams, rate=4.9), "--duration", 0.3)["late"] == 0
