@@ -74,7 +74,7 @@ def test_a_crashed_senders_half_sent_messages_cost_no_deadline(simulate, tmp_pat
 
 @pytest.mark.parametrize("lead_ms", [15, 40, 400])
 def test_a_lone_computer_that_starts_first_sends_its_urgent_data(simulate, history_of, tmp_path, lead_ms):
-    streams = stream("command", "fc-0", 10, "attitude", offset_ms=0), stream("rate", "unit-0", 10)
+    streams = stream("command", "fc-0", 7, "attitude", offset_ms=0), stream("rate", "unit-0", 10)
     vehicle = write_large(tmp_path, 1, 2, streams, attitude=2, control=10)
     late = [
         {"kind": "crash", "node": unit, "at_power_on": True, "restart_after_ms": lead_ms} for unit in units(2)
