@@ -2,25 +2,20 @@
 
 import tomllib
 
+import known_failures
 import pytest
 from breaches import failures_in, over_tries
 from cases import to_toml
-from known import HELD_UP, known_breach
+from known import known_breach
 from misreadings import AIMS, FOLDER, aimed_scenarios
 
 WRONG = "agreement/not-submitted"
-# What the second fault may cost in an open bug's tries. A cured one's costs are in known_failures.toml.
-COSTS = (
-    *HELD_UP,
-    "membership/correct-excluded",
-    "order/needless-restart",
-    "no_silent_failure/needless-unknown",
-)
-OPEN = [
-    pytest.param(name, marks=pytest.mark.known_failure(name, WRONG, *COSTS))
-    for name, aim in AIMS.items()
-    if aim.get("open")
-]
+
+
+def marked(name):
+    """Whatever else its tries break is listed for it in known_failures.toml, with a count."""
+    listed = known_failures.load().get(f"misread.{name}", {})
+    return pytest.param(name, marks=pytest.mark.known_failure(name, WRONG, *listed))
 
 
 @pytest.fixture
@@ -41,9 +36,11 @@ def tries(simulate, history_of, binary, tmp_path):
     return fly
 
 
-@pytest.mark.parametrize("name", OPEN)
-def test_no_try_delivers_wrong_bytes(tries, name):
-    wrong_seeds = [seed for seed, failed in tries(name) if WRONG in failed]
+@pytest.mark.parametrize("name", [marked(name) for name, aim in AIMS.items() if aim.get("open")])
+def test_no_try_delivers_wrong_bytes(tries, expect_known, name):
+    seeds, failures = zip(*tries(name), strict=True)
+    wrong_seeds = [seed for seed, failed in zip(seeds, failures, strict=True) if failed.pop(WRONG, None)]
+    expect_known("misread", {name: over_tries(failures)})
     assert AIMS[name]["open"] == "any seed" or AIMS[name]["seed"] not in wrong_seeds
     with known_breach():
         assert not wrong_seeds
