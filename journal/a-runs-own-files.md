@@ -90,3 +90,6 @@ Now it syncs what it has restored, and the mere copies only if they are few. The
 
 - A walk that follows no links, such as `find`'s, passes a stand-in by unnoticed, so a failing program can pass. To refuse any run that has listed a folder with stand-ins would refuse every Python script beside a `.git`, since an import lists its folder. It has not been built.
 - A script's copy has a longer path than the original, which may be too long for a Unix socket beside it. That is a new fault, and loud. The script's old place let every run write to the user's files, silently.
+- A program that uses a folder beside the working directory is refused until that is given to `--send`, if the folder above both is crowded. It used to get the user's real one.
+
+The costs above were measured before the folder above was copied, which adds up to 500 entries to each run.

@@ -6,7 +6,8 @@ import subprocess
 import time
 
 import pytest
-from pooled_fleets import Fleet, is_flying
+from known import known_breach
+from pooled_fleets import GAUGE, VEHICLE, Fleet, is_flying
 from running import eventually
 
 CAMPAIGN = "campaign vehicle.toml --seeds 2 --duration 0.6 --no-shrink --no-random-faults".split()
@@ -73,6 +74,34 @@ os.system('rm -f {far}/started; date > {far}/started')
     later = f"self.ticks == 500 and open(pathlib.Path('{far}/gains.ini').resolve(), 'w')"
     fly(pool, start=start, tick=later).command.wait(0)
     pool.submit(*CAMPAIGN, name="campaign").wait(0)
+
+
+def beside_a_crowd(make_pool, tmp_path, far, *options):
+    """The statuses of a fleet and a campaign that search and write in a folder of a crowded one above."""
+    for number in range(600):
+        tmp_path.with_name(f"{number}.csv").touch()
+    pool = make_pool()
+    pool.servers[0].start()
+    start = f"__import__('glob').glob('{far}/*.ini'), open('{far}/gauge.csv', 'w')"
+    (tmp_path / "vehicle.toml").write_text(VEHICLE)
+    (tmp_path / "gauge.py").write_text(GAUGE.format(slow="", payload="bytes(4)", start=start, tick=""))
+    (tmp_path / "gauge.py").chmod(0o755)
+    fleet = "fleet vehicle.toml --vehicles 1 --duration 0.6 --out pooled".split()
+    commands = [pool.submit(*words, *options, name=words[0]) for words in (fleet, CAMPAIGN)]
+    return [command.process.wait(600) for command in commands]
+
+
+@pytest.mark.known_failure("nothing is copied from a crowded folder above, so its use is refused")
+def test_a_distant_folder_in_a_crowded_one_need_not_be_sent(make_pool, tmp_path, far):
+    statuses = beside_a_crowd(make_pool, tmp_path, far)
+    assert set(statuses) <= {0, 2}
+    with known_breach():
+        assert statuses == [0, 0]
+
+
+def test_a_distant_folder_in_a_crowded_one_serves_once_it_is_sent(make_pool, tmp_path, far):
+    assert beside_a_crowd(make_pool, tmp_path, far, "--send", far) == [0, 0]
+    assert not (tmp_path / far / "gauge.csv").exists()
 
 
 def test_python_may_import_from_a_crowded_folder_above(make_pool, tmp_path):
