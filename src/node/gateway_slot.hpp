@@ -8,6 +8,10 @@ namespace kestrel::node {
 
 using vehicle::SegmentReport;
 
+// For so many of the reports' intervals a gateway leaves frames to the other, which knows more of them. That
+// one takes over within one interval, and may need two gaps to tell of them all.
+inline constexpr int kIntervalsForTheOther = 4;
+
 // The newest command of an identifier, if it has `repeat`.
 struct SetPoint {
   // If another frame overwrites it, one of the two gateways is out of the group and does not know. Only the
@@ -23,16 +27,23 @@ struct SetPoint {
 // What a gateway keeps for each of its segment's mappings.
 struct GatewaySlot {
   ReadingLane readings;
-  LossCount lost_as_member;   // as of its last delivery
+  LossCount absent;           // given up while it did not see the log: see Absence
+  LossCount telling;          // in its last report
+  std::uint32_t guessed = 0;  // see Guesses
   Position delivered_at = 0;  // the last reading
   Nanos lost_since = kNever;
   Nanos gap_at = kLongAgo;   // its last report of one
   int under_way = 0;         // its own readings that are neither delivered nor refused
-  can::Bytes submitted{};    // the last of those
+  int unseen = 0;            // that many were when it last stood down
   bool has_refused = false;  // among its lost frames, so the other gateway still holds that one
   Serial next_serial = 0;
   Serial first_of_membership = 0;
   std::optional<SetPoint> set_point;
+
+  // It submitted that reading before it last stood down.
+  [[nodiscard]] bool is_of_the_past(Serial n) const {
+    return static_cast<std::int32_t>(n - first_of_membership) < 0;
+  }
 };
 
 // A report that one of the jobs wants to make, at that time or later.

@@ -1,8 +1,8 @@
 // The frames of one stream that a gateway has given up, and has yet to report. Freestanding.
 //
-// Both gateways may give up the same frames, and one may pass on a frame that the other has given up. So each
+// Two members may give up the same frames, and one may pass on a frame that the other has given up. So each
 // also adds up the hashes of what it has lost, less what the log has since accounted for. If that comes to
-// nothing, it has nothing to report. If not, it cannot know the overlap, and reports them all.
+// nothing, it has nothing to report. If not, they have heard different frames, and it reports all of its own.
 #pragma once
 
 #include <algorithm>
@@ -20,14 +20,18 @@ class LossCount {
   [[nodiscard]] bool is_unsettled() const { return accounted_ != 0; }
 
   void add(const can::Bytes& data) { add(1, hash_of(data)); }
-  // Those of a report of its own that was refused.
-  void add(std::uint32_t count, std::uint32_t sum) {
-    count_ += count;
-    sum_ += sum;
-    on_accounted(0);
+  // Those are *its own* to tell, since the other gateway may know nothing of them.
+  void add_own(const can::Bytes& data) {
+    ++own_;
+    add(data);
+  }
+  void add_own(const LossCount& more) {
+    own_ += more.count_;
+    add(more);
   }
   // Whose bytes it does not have.
   void add_unknown(std::uint32_t count) { add(count, count * kUnknown); }
+  void add(const LossCount& more) { add(more.count_, more.sum_); }
   // The other gateway has passed on a frame that this one does not hold.
   void on_delivered(const can::Bytes& data) { on_accounted(hash_of(data)); }
   // The other gateway has reported a gap.
@@ -39,11 +43,17 @@ class LossCount {
   void on_in_step() {
     if (count_ == 0) *this = {};
   }
-  void on_submitted() {
-    count_ -= count();
-    sum_ = count_ * kUnknown;
+  // Takes away so many, or all that it has.
+  LossCount take(std::uint32_t most) {
+    LossCount taken;
+    most >= count_ ? taken.add(*this) : taken.add_unknown(most);
+    count_ -= taken.count_;
+    sum_ -= taken.sum_;
+    own_ = std::min(own_, count_);
     accounted_ = 0;
+    return taken;
   }
+  LossCount take_all_but_own() { return take(count_ - own_); }
 
  private:
   static constexpr std::uint32_t kUnknown = 0x2545'F491;
@@ -51,8 +61,14 @@ class LossCount {
   static std::uint32_t hash_of(const can::Bytes& data) {
     return static_cast<std::uint32_t>(protocol::core::hash(kUnknown, std::bit_cast<std::uint64_t>(data))) | 1;
   }
+  void add(std::uint32_t count, std::uint32_t sum) {
+    count_ += count;
+    sum_ += sum;
+    if (count != 0) on_accounted(0);
+  }
 
   std::uint32_t count_ = 0;
+  std::uint32_t own_ = 0;  // of those
   std::uint32_t sum_ = 0;
   std::uint32_t accounted_ = 0;
 };

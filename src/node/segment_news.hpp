@@ -17,7 +17,7 @@ class SegmentNews {
   // How many of those it needs. That is none for a node that sends no commands.
   static constexpr std::size_t room_for(const vehicle::Vehicle& vehicle, NodeId self) {
     std::size_t room = 0;
-    for (const vehicle::Segment& segment : vehicle.segments) room += vehicle.open_commands(segment, self);
+    for (const vehicle::Segment& segment : vehicle.segments) room += vehicle.untold_commands(segment, self);
     return room;
   }
 
@@ -43,8 +43,9 @@ class SegmentNews {
       } else if (segment.has_report(entry.stream)) {
         const auto report = vehicle::SegmentReport::from(entry.data, position);
         if (report.has_fate()) settle(id, report.through, report.fate(), application);
-        if (report.kind == vehicle::SegmentReport::Kind::gap && report.count != 0)
-          application().on_gap(segment.mappings[report.lane].stream, report.count);
+        report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
+          application().on_gap(segment.mappings[lane].stream, count);
+        });
       } else if (mapping != nullptr && mapping->command) {
         if (size_ == room_.size()) settle(room_[0].segment, room_[0].position, Fate::uncertain, application);
         room_[size_++] = {position, entry.stream, id};

@@ -2,11 +2,13 @@
 //
 // The log says which gateway is the *reader*. A standby that holds an overdue frame *asks* for that job, and
 // the reader yields if it has nothing of that stream, once its own readings are delivered. Each gateway
-// reports the frames that it gives up. Equal frames cannot be told apart, so the standby *audits* the
-// reader's backlog of those, and gives up as many as it holds more.
+// reports the frames that it gives up as a member, and Absence says which reports the others. Equal frames
+// cannot be told apart, so the standby *audits* the reader's backlog of those, and gives up as many as it
+// holds more.
 #pragma once
 
-#include "node/gateway_slot.hpp"
+#include "node/absence.hpp"
+#include "node/guesses.hpp"
 
 namespace kestrel::node {
 
@@ -20,6 +22,7 @@ class SegmentReader {
   SegmentReader(const vehicle::Vehicle& vehicle, SegmentId id, std::span<GatewaySlot> slots,
                 std::span<ReadingLane::Frame> frames);
 
+  void on_start(Nanos now) { absence_.on_start(now); }
   // Since when the other gateway has owed a reading, or kNever.
   [[nodiscard]] Nanos owed_since() const;
 
@@ -27,22 +30,27 @@ class SegmentReader {
   // has stalled.
 
   // `junior`: the other gateway was a member before, and answers for that time.
-  void on_joining(Nanos log_time, bool junior, Basis basis);
+  void on_joining(Nanos log_time, bool junior, bool paired, Basis basis);
+  void on_pairing(Nanos log_time) { absence_.on_pairing(log_time); }
   void set_reader(bool reads);
-  void stand_down();
+  void stand_down(Nanos last_delivery, bool paired);
   void on_reading(Position position, std::uint16_t lane, const Entry& reading, bool own, Nanos now);
   void on_report(Position position, const SegmentReport& report, bool own, bool paired, Nanos log_time);
-  // It was a member until now.
-  void on_any_delivery();
+  // The other gateway has written so many commands that this one has not heard.
+  void on_unheard_commands(std::uint32_t count, Nanos now) { guesses_.on_frames(count, now); }
   // After a stall the main buses' events come first. Now the frames up to its last delivery have come too.
   void on_caught_up(Nanos now);
 
   // Its own messages.
 
   [[nodiscard]] Wish wish(const Standing& standing) const;
-  void on_submitted(const SegmentReport& report, Nanos now);
-  void on_refused(const SegmentReport& report);
+  // Gives the report to submit for a wish, which may tell of more streams' gaps.
+  SegmentReport take(const SegmentReport& wished, const Standing& standing, Nanos now);
+  // `absent`: it has been out of the group since it submitted that.
+  void on_refused(const SegmentReport& report, bool absent);
   void on_reading_refused(std::uint16_t lane, Serial n);
+  // It may or may not have been delivered.
+  void on_reading_unknown(std::uint16_t lane, Serial n);
   // It is to yield as soon as it can.
   void shed() { gives_up_ = reads_; }
 
@@ -53,8 +61,8 @@ class SegmentReader {
  private:
   // By so much the stack lets a message come early, and so the one before it late.
   static constexpr int kLatenessBits = 100;
-  // Of the reports: it takes over within one, and may need two gaps to tell of all the refused frames.
-  static constexpr int kIntervalsForAnHeir = 4;
+  // Gaps that would take more of the reports' intervals than this, one by one, share their reports.
+  static constexpr int kIntervalsForSingleGaps = 2;
   static constexpr Nanos kLookAgain = std::chrono::milliseconds(1);  // at what no event tells it of
 
   // A reading of the other gateway's.
@@ -73,24 +81,26 @@ class SegmentReader {
     return std::span(unmatched_).first(unmatched_count_);
   }
   void match_deliveries(Nanos now);
-  [[nodiscard]] std::int64_t most_sent(std::uint16_t lane, Nanos until) const;
-  void on_overrun(std::uint32_t lost, Nanos arrived);
+  void on_others_gaps(const SegmentReport& report, Nanos now);
+  void on_absence(const SegmentReport& report, bool own, Nanos now);
+  void set_aside(GatewaySlot& slot);
   [[nodiscard]] Wish wish_for(std::uint16_t lane, const Standing& standing) const;
   [[nodiscard]] Wish gap_of(std::uint16_t lane, const Standing& standing) const;
 
   const vehicle::Vehicle& vehicle_;
   const vehicle::Segment& segment_;
   std::span<GatewaySlot> slots_;
-  Nanos lateness_;                        // of an alarm, unless the node has stalled
+  Nanos lateness_;  // of an alarm, unless the node has stalled
+  Absence absence_;
+  Guesses guesses_;
   std::array<Delivery, 64> unmatched_{};  // they wait for their frames
   std::size_t unmatched_count_ = 0;
   std::optional<Audit> audit_;
   std::optional<std::uint16_t> asked_;  // the lane for which the standby has asked to be the reader
   std::optional<std::uint16_t> told_;   // that of the other's last gap, until its frames have come
-  Nanos joined_at_ = kLongAgo;
-  Nanos heard_at_ = kLongAgo;
+  Nanos submitted_at_ = kLongAgo;       // its last reading
   Basis basis_ = Basis::log;
-  bool junior_ = false;
+  bool member_ = false;
   bool reads_ = false;
   bool gives_up_ = false;
 };
@@ -101,7 +111,9 @@ inline SegmentReader::SegmentReader(const vehicle::Vehicle& vehicle, SegmentId i
       segment_(vehicle.segments[id]),
       slots_(slots),
       lateness_(kLatenessBits * vehicle.bit_time() +
-                (vehicle.hardware.is_stock() ? vehicle.hardware.reaction : Nanos{0})) {
+                (vehicle.hardware.is_stock() ? vehicle.hardware.reaction : Nanos{0})),
+      absence_(vehicle, id),
+      guesses_(vehicle, id, slots, lateness_) {
   // The device's crystal may be fast, and this one slow.
   const int two_drifts_ppm = static_cast<int>(2 * vehicle.hardware.clock_ppm) + 1;
   for (std::size_t lane = 0; const vehicle::Mapping& mapping : segment_.mappings) {
@@ -123,14 +135,18 @@ inline Nanos SegmentReader::owed_since() const {
   return since;
 }
 
-inline void SegmentReader::on_joining(Nanos log_time, bool junior, Basis basis) {
-  joined_at_ = log_time - 2 * vehicle_.hardware.jitter;
-  junior_ = junior;
+inline void SegmentReader::on_joining(Nanos log_time, bool junior, bool paired, Basis basis) {
+  absence_.on_joining(log_time, junior, paired);
+  guesses_.settle();
   basis_ = basis;
-  for (GatewaySlot& slot : slots_) {
-    slot.readings.drop_before(joined_at_, true);
-    if (junior) slot.readings.lost = slot.lost_as_member;
-  }
+  member_ = true;
+  for (GatewaySlot& slot : slots_) set_aside(slot);
+}
+
+// It has missed what the log says of those frames.
+inline void SegmentReader::set_aside(GatewaySlot& slot) {
+  slot.readings.lose_before(absence_.joined_at());
+  slot.absent.add(slot.readings.lost.take_all_but_own());
 }
 
 inline void SegmentReader::set_reader(bool reads) {
@@ -140,11 +156,15 @@ inline void SegmentReader::set_reader(bool reads) {
   audit_.reset();
 }
 
-// Whatever the outcomes of its last readings, it will miss their deliveries.
-inline void SegmentReader::stand_down() {
+inline void SegmentReader::stand_down(Nanos last_delivery, bool paired) {
+  // Its last readings may yet be delivered, but none once it has been removed.
+  const Nanos passed_until = std::clamp(submitted_at_, last_delivery, last_delivery + vehicle_.bound.removal);
+  absence_.on_standing_down(passed_until, paired);
+  member_ = false;
   set_reader(false);
   for (GatewaySlot& slot : slots_) {
-    slot.readings.lost.add_unknown(static_cast<std::uint32_t>(std::exchange(slot.under_way, 0)));
+    if (!absence_.is_open()) slot.absent = {};
+    slot.unseen = std::exchange(slot.under_way, 0);
     slot.first_of_membership = slot.next_serial;
   }
 }
@@ -162,10 +182,10 @@ inline void SegmentReader::on_reading(Position position, std::uint16_t lane, con
 inline void SegmentReader::on_report(Position position, const SegmentReport& report, bool own, bool paired,
                                      Nanos log_time) {
   using enum SegmentReport::Kind;
+  if (report.kind == absence) return on_absence(report, own, log_time);
   GatewaySlot& slot = slots_[report.lane];
   const bool by_standby = own != reads_;
-  if (report.kind == gap && !own) slot.readings.lost.on_accounted(report.sum);
-  if (report.kind == gap && !own && report.count != 0) told_ = report.lane;
+  if (!own) on_others_gaps(report, log_time);
   if (report.kind == ask && by_standby && (basis_ != Basis::log || slot.delivered_at <= report.through))
     asked_ = report.lane;
   if (report.kind == audit && by_standby) {
@@ -185,12 +205,36 @@ inline void SegmentReader::on_report(Position position, const SegmentReport& rep
   if (report.yields && !by_standby) set_reader(!(own && paired));
 }
 
-inline void SegmentReader::on_any_delivery() {
-  for (GatewaySlot& slot : slots_) slot.lost_as_member = slot.readings.lost;
+// A shared report has no room for sums. It comes of a loss of many streams at once, which both have heard.
+inline void SegmentReader::on_others_gaps(const SegmentReport& report, Nanos now) {
+  report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
+    guesses_.on_readings(lane, count, now);
+    if (report.kind == SegmentReport::Kind::gaps) return void(slots_[lane].readings.lost.take(count));
+    slots_[lane].readings.lost.on_accounted(report.sum);
+    told_ = lane;
+  });
+}
+
+inline void SegmentReader::on_absence(const SegmentReport& report, bool own, Nanos now) {
+  const std::optional<Absence::Vacancy> vacancy = absence_.on_report(report, own);
+  for (std::uint16_t lane = 0; vacancy && lane < slots_.size(); ++lane) {
+    GatewaySlot& slot = slots_[lane];
+    if (absence_.answers()) {
+      slot.absent.take(slot.readings.heard_between(vacancy->until, absence_.joined_at()));
+    } else {
+      guesses_.add(lane, slot.absent.take(slot.readings.heard_between(vacancy->from, vacancy->until)).count(),
+                   now);
+    }
+  }
 }
 
 inline void SegmentReader::match_deliveries(Nanos now) {
-  for (const auto& [data, lane] : unmatched()) slots_[lane].readings.on_delivery(data, now);
+  for (const auto& [data, lane] : unmatched()) {
+    GatewaySlot& slot = slots_[lane];
+    if (slot.readings.on_delivery(data, now)) continue;
+    guesses_.on_readings(lane, 1, now);
+    if (slot.has_refused) slot.lost_since = now;  // the other is passing those on
+  }
   unmatched_count_ = 0;
 }
 
@@ -208,8 +252,11 @@ inline Wish SegmentReader::wish(const Standing& standing) const {
   if (!standing.caught_up) return {};
   if (gives_up_ && std::ranges::all_of(slots_, [](const GatewaySlot& slot) { return slot.under_way == 0; }))
     return {{.kind = gap, .yields = true}, kLongAgo};
+  const auto has_absent = [](const GatewaySlot& slot) { return slot.absent.count() != 0; };
   Wish first;
-  if (reads_ && audit_) {
+  if (basis_ == Basis::log)
+    first = absence_.wish(standing, absence_.is_open() && std::ranges::any_of(slots_, has_absent));
+  if (reads_ && audit_ && first.from == kNever) {
     const auto count = static_cast<std::uint32_t>(std::max(audit_->backlog, 0));
     first = {{.kind = backlog, .through = audit_->position, .lane = audit_->lane, .count = count},
              audit_->until};
@@ -242,87 +289,73 @@ inline Wish SegmentReader::gap_of(std::uint16_t lane, const Standing& standing) 
   if (lost.count() == 0 || basis_ != Basis::log) return {};
   const Nanos interval = vehicle_.hardware.report_interval();
   Nanos from = std::max(slot.lost_since, slot.gap_at + interval);
-  if (!reads_)
-    from = std::max({from, slot.lost_since + interval / 2, slot.readings.thinned_at() + 2 * interval});
+  if (!reads_) from = std::max({from, slot.lost_since + interval, slot.readings.thinned_at() + 2 * interval});
   if (slot.has_refused && standing.paired)
-    from = std::max(from, slot.lost_since + (reads_ ? interval / 2 : kIntervalsForAnHeir * interval));
+    from = std::max(from, slot.lost_since + (reads_ ? interval / 2 : kIntervalsForTheOther * interval));
   return {{.kind = SegmentReport::Kind::gap, .lane = lane, .count = lost.count(), .sum = lost.sum()},
           standing.going ? slot.lost_since : from};
 }
 
-inline void SegmentReader::on_submitted(const SegmentReport& report, Nanos now) {
-  if (report.kind != SegmentReport::Kind::gap || report.count == 0) return;
-  GatewaySlot& slot = slots_[report.lane];
-  slot.readings.lost.on_submitted();
-  slot.lost_as_member = slot.readings.lost;
-  slot.gap_at = now;
+inline SegmentReport SegmentReader::take(const SegmentReport& wished, const Standing& standing, Nanos now) {
+  if (wished.kind != SegmentReport::Kind::gap || wished.count == 0) return wished;
+  const auto due_count = [&](std::size_t lane) {
+    const Wish wish = lane < slots_.size() ? gap_of(static_cast<std::uint16_t>(lane), standing) : Wish{};
+    return wish.from <= now ? wish.report.count : 0;
+  };
+  const auto owed =
+      std::ranges::count_if(slots_, [](const GatewaySlot& slot) { return slot.readings.lost.count() != 0; });
+  SegmentReport report = wished;
+  if (owed * vehicle_.report_gap(segment_) > kIntervalsForSingleGaps * vehicle_.hardware.report_interval() &&
+      owed > SegmentReport::kSharers) {
+    const std::size_t first = wished.lane - wished.lane % SegmentReport::kSharers;
+    SegmentReport::Counts counts{};
+    for (std::size_t lane = first; std::uint32_t & count : counts) count = due_count(lane++);
+    if (std::ranges::count(counts, 0U) < SegmentReport::kSharers - 1)
+      report = SegmentReport::sharing(static_cast<std::uint16_t>(first), counts);
+  }
+  report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
+    slots_[lane].telling = slots_[lane].readings.lost.take(count);
+    if (report.kind == SegmentReport::Kind::gap || slots_[lane].readings.lost.count() == 0)
+      slots_[lane].gap_at = now;
+  });
+  return report;
 }
 
-inline void SegmentReader::on_refused(const SegmentReport& report) {
-  if (report.kind != SegmentReport::Kind::gap) return;
-  slots_[report.lane].readings.lost.add(report.count, report.sum);
-  slots_[report.lane].lost_as_member.add(report.count, report.sum);
+inline void SegmentReader::on_refused(const SegmentReport& report, bool absent) {
+  report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
+    GatewaySlot& slot = slots_[lane];
+    absent ? slot.absent.add_unknown(count) : slot.readings.lost.add(slot.telling);
+  });
 }
 
 inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   GatewaySlot& slot = slots_[lane];
-  if (static_cast<std::int32_t>(n - slot.first_of_membership) < 0 || slot.under_way == 0) return;
+  if (slot.is_of_the_past(n) || slot.under_way == 0) return on_reading_unknown(lane, n);
   --slot.under_way;
-  n + 1 == slot.next_serial ? slot.readings.lost.add(slot.submitted) : slot.readings.lost.add_unknown(1);
+  slot.readings.lose_taken(slot.next_serial - n);
   slot.has_refused = true;
 }
 
-// Of one stream, since the last frame that it has heard of any: at the declared pace, or back to back if the
-// device has just broken that.
-inline std::int64_t SegmentReader::most_sent(std::uint16_t lane, Nanos until) const {
-  const vehicle::Mapping& mapping = segment_.mappings[lane];
-  const vehicle::Stream& stream = vehicle_.streams[mapping.stream];
-  const ReadingLane& readings = slots_[lane].readings;
-  if (mapping.command && segment_.gateways.size() == 1) return 0;  // its own frames take no room
-  if (readings.thinned_at() >= heard_at_ - readings.gap())
-    return (until - heard_at_) / (can::unstuffed_bits(stream.bytes) * segment_.bit_time()) + 1;
-  // A frame may have waited for one of every stream, and the next for none.
-  const Nanos wait = std::ssize(slots_) * can::worst_bits(8, true) * segment_.bit_time();
-  const auto most_since = [&](Nanos since) -> std::int64_t {
-    return ((until - since + stream.jitter + wait + lateness_) / readings.gap() + 1) * stream.burst;
-  };
-  if (readings.newest_at() == kLongAgo) return most_since(heard_at_);
-  return std::min(most_since(heard_at_), most_since(readings.newest_at()) - 1);
-}
-
-// Nothing shows whose the lost frames were. If the streams' paces explain the controller's count, each stream
-// has lost no more than its pace allows. If not, a device has babbled, which starves the others, so any
-// stream may have lost them all. `lost` is 0 if the controller cannot count.
-inline void SegmentReader::on_overrun(std::uint32_t lost, Nanos arrived) {
-  const bool has_heard = heard_at_ != kLongAgo;
-  std::int64_t explained = 0;
-  for (std::uint16_t lane = 0; lane < slots_.size() && has_heard; ++lane)
-    explained += most_sent(lane, arrived);
-  for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
-    if (segment_.mappings[lane].command) continue;
-    const std::int64_t most = has_heard && lost <= explained ? most_sent(lane, arrived) : lost;
-    const std::int64_t count = lost == 0 ? most : std::min<std::int64_t>(most, lost);
-    if (count > 0) slots_[lane].readings.lost.add_unknown(static_cast<std::uint32_t>(count));
-  }
+inline void SegmentReader::on_reading_unknown(std::uint16_t lane, Serial n) {
+  GatewaySlot& slot = slots_[lane];
+  if (!slot.is_of_the_past(n) || slot.unseen == 0) return;
+  --slot.unseen;
+  slot.absent.add_unknown(1);
 }
 
 inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
-  // An interface that is down has heard nothing.
-  if (event.kind == can::EventKind::overrun && (frames_lost_in(event) != 0 || event.working != 0))
-    on_overrun(frames_lost_in(event), arrived);
+  guesses_.on_segment(event, arrived);
   for (std::uint16_t lane = 0; lane < slots_.size(); ++lane) {
     const vehicle::Mapping& mapping = segment_.mappings[lane];
     ReadingLane& readings = slots_[lane].readings;
     if (mapping.command) continue;
     const vehicle::Stream& stream = vehicle_.streams[mapping.stream];
     if (event.kind != can::EventKind::received || !stream.is_carried_by(event.frame)) continue;
-    // With a counter, only a retransmission is the same as the frame before it.
-    if (readings.has_just_had(event.frame.data) && !mapping.counter.empty()) continue;
+    if (!mapping.counter.empty() && readings.drops_as_repeat(event.frame.data, arrived)) continue;
     readings.hear(event.frame.data, arrived);
-    if (arrived < joined_at_) readings.drop_before(joined_at_, !junior_);
+    if (arrived < absence_.joined_at()) set_aside(slots_[lane]);
     if (audit_ && audit_->lane == lane && arrived < audit_->until) ++audit_->backlog;
   }
-  if (event.kind == can::EventKind::received || event.kind == can::EventKind::overrun) heard_at_ = arrived;
 }
 
 // One in each gap, so a device that babbles costs the group nothing.
@@ -331,10 +364,15 @@ inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
   const bool is_ready = reads_ && standing.caught_up;
   if (is_ready && asked_) gives_up_ |= slots_[*asked_].readings.size() == 0 && slots_[*asked_].under_way == 0;
   gives_up_ &= standing.paired;
-  Nanos next = kNever;
+  Nanos next = guesses_.act(now, standing);
+  const Nanos absence_ends = member_ && basis_ == Basis::log ? absence_.act(now, standing) : kNever;
   for (std::size_t lane = 0; GatewaySlot & slot : slots_) {
     const StreamId stream = segment_.mappings[lane++].stream;
     ReadingLane& readings = slot.readings;
+    if (slot.absent.count() != 0) {
+      if (absence_.answers()) readings.lost.add_own(std::exchange(slot.absent, {}));
+      next = std::min(next, absence_ends);
+    }
     // No later delivery has shown what became of those.
     const Nanos doubts_end = readings.doubted_since() + vehicle_.hardware.report_interval();
     doubts_end <= now ? readings.lose_doubted() : void(next = std::min(next, doubts_end));
@@ -342,16 +380,21 @@ inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
       readings.fit_until(standing.last_call, now);
       const bool is_last = now >= standing.last_call && readings.count_before(standing.last_call) != 0;
       if (is_last || (!standing.holds_back && readings.due() <= now)) {
-        slot.submitted = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
+        const can::Bytes data = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
         const StreamId own = segment_.gateways[0] == host.self() ? stream : stream - 1;
-        slot.next_serial =
-            host.submit(own, std::span(slot.submitted).first(vehicle_.streams[stream].bytes)) + 1;
+        slot.next_serial = host.submit(own, std::span(data).first(vehicle_.streams[stream].bytes)) + 1;
         ++slot.under_way;
+        submitted_at_ = now;
       }
       next = std::min(next, std::max(readings.due(), standing.holds_back ? now + kLookAgain : kLongAgo));
     }
     slot.lost_since = readings.lost.count() == 0 ? kNever : std::min(slot.lost_since, now);
     slot.has_refused &= readings.lost.count() != 0;
+    // The other gateway can do nothing about those while the log stands still.
+    if (member_ && !standing.in_group && slot.lost_since != kNever) {
+      slot.lost_since = now;
+      next = std::min(next, now + vehicle_.bound.removal / 2);
+    }
   }
   return next;
 }

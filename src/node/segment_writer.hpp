@@ -66,6 +66,9 @@ class SegmentWriter {
   // It is to yield as soon as it can.
   void shed() { gives_up_ = writes_; }
 
+  // How many commands have been told as written, since the last call, whose frames it has not heard.
+  std::uint32_t take_unheard() { return std::exchange(unheard_, 0); }
+
   void on_segment(const can::Event& event, Nanos now);
   // Call after any of those, and again at the time that it returns.
   Nanos act(Nanos now, const Standing& standing);
@@ -131,6 +134,7 @@ class SegmentWriter {
   Nanos quiet_at_ = kLongAgo;        // until then the other gateway may still be writing
   Nanos restores_until_ = kLongAgo;  // the set point in the mailbox
   Nanos run_ends_ = kNever;
+  std::uint32_t unheard_ = 0;
   bool logged_ = true;
   bool writes_ = false;
   bool inherits_ = false;  // it has yet to catch up with what it has inherited
@@ -325,7 +329,13 @@ inline void SegmentWriter::hear(const can::Frame& frame, Nanos now) {
 
 inline Nanos SegmentWriter::act(Nanos now, const Standing& standing) {
   take(mailbox_.poll(now));
-  if (standing.caught_up && logged_) forget_through(told_);
+  if (standing.caught_up && logged_) {
+    for (const Command& one : commands()) {
+      if (one.position > told_) break;
+      unheard_ += one.fate ? 0 : 1;
+    }
+    forget_through(told_);
+  }
   if (!logged_) {
     const auto is_over = [&](const Command& one) { return one.fate || one.given + longest_wait_ <= now; };
     while (size_ != 0 && is_over(room_[0])) forget_through(room_[0].position);

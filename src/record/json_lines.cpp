@@ -54,7 +54,14 @@ void append_report(std::string& out, const vehicle::SegmentReport& report,
   if (report.has_fate()) append_number(out, R"(,"through":)", report.through);
   if (report.is_of_commands()) {
     append_number(out, R"(,"licence":)", report.licence);
-  } else if (!report.yields && !report.takes && report.lane < lanes.size()) {
+  } else if (report.kind == gaps) {
+    out += R"(,"counts":{)";
+    report.for_each_gap([&](std::size_t lane, std::uint32_t count) {
+      if (lane >= lanes.size()) return;
+      append_number(out.append(out.back() == '{' ? "" : ",").append(lanes[lane]), ":", count);
+    });
+    out += '}';
+  } else if (report.kind != absence && !report.yields && !report.takes && report.lane < lanes.size()) {
     out.append(R"(,"stream":)").append(lanes[report.lane]);
     if (report.kind == gap || report.kind == backlog) append_number(out, R"(,"count":)", report.count);
   }

@@ -2,6 +2,7 @@
 // must not change. Freestanding.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <string_view>
@@ -29,11 +30,18 @@ struct SegmentReport {
     ask,      // having seen the log up to `through`, the standby holds a frame of `lane` that is overdue
     audit,    // the standby wants to know the reader's backlog in `lane` at this position
     backlog,  // it was `count` at the position `through`
+    // These are stored as the two before them, with the bit that makes others yield.
+    absence,  // it went out of the group `went_us` before the view that paired them, and came back
+              // `joined_us`
+    gaps,     // as gap, for kSharers lanes from `lane` on
   };
+  static constexpr int kSharers = 6;
+  using Counts = std::array<std::uint32_t, kSharers>;
   static constexpr int kLowBits = 30;
   static constexpr std::uint32_t kLow = (1U << kLowBits) - 1;
   static constexpr int kLaneBits = 11;
   static constexpr std::uint32_t kMostCounted = kLow >> kLaneBits;
+  static constexpr std::uint32_t kByte = 0xFF;
 
   Kind kind = Kind::licence;
   bool yields = false;  // from this position on, the other gateway has the job that this kind belongs to
@@ -43,6 +51,26 @@ struct SegmentReport {
   std::uint16_t lane = 0;     // in Segment::mappings
   std::uint32_t count = 0;
   std::uint32_t sum = 0;
+  std::uint32_t went_us = 0;
+  std::uint32_t joined_us = 0;
+  std::uint64_t shares = 0;  // a byte for each count, and above them a bit if those are in units of 256
+
+  // As much of each count as one report can say. The rest takes another.
+  static constexpr SegmentReport sharing(std::uint16_t lane, const Counts& counts) {
+    const bool coarse = std::ranges::max(counts) > kByte;
+    std::uint64_t shares = coarse ? 1 : 0;
+    for (int place = kSharers; place-- > 0;)
+      shares = shares << 8 | std::min(counts[place] >> (coarse ? 8 : 0), kByte);
+    return {.kind = Kind::gaps, .lane = lane, .shares = shares};
+  }
+  // Calls `take` with each lane that has lost frames, and how many.
+  constexpr void for_each_gap(auto take) const {
+    if (kind == Kind::gap && count != 0) take(lane, count);
+    for (int place = 0; kind == Kind::gaps && place < kSharers; ++place) {
+      if (const auto share = static_cast<std::uint32_t>(shares >> 8 * place & kByte))
+        take(static_cast<std::uint16_t>(lane + place), share << 8 * (shares >> 8 * kSharers));
+    }
+  }
 
   [[nodiscard]] constexpr bool is_of_commands() const { return kind <= Kind::licence; }
   [[nodiscard]] constexpr bool has_fate() const { return kind < Kind::licence || takes; }
@@ -50,6 +78,11 @@ struct SegmentReport {
   static constexpr Kind kind_of(Fate fate) { return static_cast<Kind>(fate); }
 
   [[nodiscard]] constexpr can::Bytes bytes() const {
+    if (kind > Kind::backlog) {
+      const std::uint64_t body =
+          kind == Kind::gaps ? lane | shares << kLaneBits : went_us | std::uint64_t{joined_us} << kLowBits;
+      return std::bit_cast<can::Bytes>((kind == Kind::gaps ? kGapsCode : kAbsenceCode) | body << 4);
+    }
     const std::uint64_t first = kind == Kind::gap ? sum : through;
     const std::uint64_t second = is_of_commands() ? licence : lane | count << kLaneBits;
     return std::bit_cast<can::Bytes>(static_cast<std::uint64_t>(kind) | (yields || takes ? 8U : 0U) |
@@ -60,6 +93,12 @@ struct SegmentReport {
     const auto word = std::bit_cast<std::uint64_t>(data);
     const auto first = static_cast<std::uint32_t>(word >> 4 & kLow);
     const auto second = static_cast<std::uint32_t>(word >> (4 + kLowBits));
+    if ((word & 15) == kAbsenceCode) return {.kind = Kind::absence, .went_us = first, .joined_us = second};
+    if ((word & 15) == kGapsCode) {
+      return {.kind = Kind::gaps,
+              .lane = static_cast<std::uint16_t>(first % (1U << kLaneBits)),
+              .shares = word >> (4 + kLaneBits)};
+    }
     const auto widen = [at](std::uint32_t low) { return at - ((at - low) & kLow); };
     const auto kind = static_cast<Kind>(word & 7);
     const bool takes = (word & 8) != 0 && kind == Kind::ask;
@@ -72,8 +111,12 @@ struct SegmentReport {
             .count = second >> kLaneBits,
             .sum = first};
   }
+
+ private:
+  static constexpr std::uint64_t kAbsenceCode = 8 | static_cast<unsigned>(Kind::audit);
+  static constexpr std::uint64_t kGapsCode = 8 | static_cast<unsigned>(Kind::backlog);
 };
 inline constexpr auto kReportKindNames = std::to_array<std::string_view>(
-    {"written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog"});
+    {"written", "dropped", "uncertain", "licence", "gap", "ask", "audit", "backlog", "absence", "gaps"});
 
 }  // namespace kestrel::vehicle

@@ -110,6 +110,7 @@ void Gateways::pass_time(Nanos now) {
     }
     if ((plan.gateway_nodes() & situation.view() & ~able) != 0 || !context_->timely(plan.reports, now, now))
       segment.silenced_at = now;
+    note_unknowable(segment, now);
   }
 }
 
@@ -130,6 +131,7 @@ bool Gateways::serves(const Segment& segment, StreamId stream) const {
 void Gateways::take(const record::Event& event) {
   pass_time(event.at);
   for (Segment& segment : segments_) {
+    if (event.kind == record::EventKind::excluded) take_exclusion(segment, event.node);
     const std::optional<NodeId> station = plan_of(segment).station_of(event.node);
     if (!station) continue;
     if (event.kind == record::EventKind::submit) check_pace(segment, *station, event);
@@ -150,6 +152,10 @@ void Gateways::take(const record::Delivery& delivery) {
     ahead_.insert(std::ranges::upper_bound(ahead_, one.position, {}, &Delivered::position), one);
   }
   follow_log(delivery.at - context_->vehicle.hardware.accept_time());
+  for (Segment& segment : segments_) {
+    for (auto& [sender, next] : segment.senders)
+      next = contains(delivery.nodes, sender) ? delivery.first + delivery.entries.size() : next;
+  }
 }
 
 void Gateways::follow_log(Nanos overdue) {
@@ -172,7 +178,7 @@ void Gateways::follow_log(Nanos overdue) {
             gateway.member_since = kNever;
         }
         if (restarts) segment.outage.add(next.at);
-        if (restarts || !segment.served) settle(segment, next.position, vehicle::Fate::uncertain, next.at);
+        if (restarts || !segment.served) settle(segment, next.position, vehicle::Fate::uncertain, next);
       }
       if (is_first) take_first(segment, next, is_newest);
       take_at_gateways(segment, next);
@@ -189,11 +195,10 @@ void Gateways::take_first(Segment& segment, const Delivered& delivered, bool is_
   if (!keeps_log_ || !plan.has_report(entry.stream)) return;
   tells_ = true;
   const auto report = vehicle::SegmentReport::from(entry.data, position);
-  if (report.has_fate()) settle(segment, report.through, report.fate(), at);
-  if (report.kind != vehicle::SegmentReport::Kind::gap || report.count == 0 ||
-      report.lane >= plan.mappings.size())
-    return;
-  take_gap(segment, plan.mappings[report.lane].stream, report.count, at);
+  if (report.has_fate()) settle(segment, report.through, report.fate(), delivered);
+  report.for_each_gap([&, at = at](std::size_t lane, std::uint32_t count) {
+    if (lane < plan.mappings.size()) take_gap(segment, plan.mappings[lane].stream, count, at);
+  });
 }
 
 void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {

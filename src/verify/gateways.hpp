@@ -50,9 +50,10 @@ class Gateways {
     NodeSet witnesses = 0;  // the gateways among them whose software has got it too
     bool sent = false;      // the device saw it succeed, so it is no first try
     bool judged = false;
-    bool has_twin = false;  // another with its bytes may stand for it
+    bool has_twin = false;    // another with its bytes may stand for it
+    bool came_round = false;  // it has the bytes of the frame before it in spite of a counter, and is new
 
-    KESTREL_SAVED(data, queued, at, heard_by, witnesses, sent, judged, has_twin);
+    KESTREL_SAVED(data, queued, at, heard_by, witnesses, sent, judged, has_twin, came_round);
   };
   // One device's stream.
   struct Readings {
@@ -87,9 +88,20 @@ class Gateways {
     Nanos sent_at = kNever;
     bool late = false;  // at some gateway
     bool overtaken = false;
+    bool given_up = false;  // its sender has been told that it is uncertain, whatever the reports will say
 
     [[nodiscard]] bool sent() const { return sent_at != kNever; }
-    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, sent_at, late, overtaken);
+    KESTREL_SAVED(position, frame, stream, given, busy_before, passed_over, sent_at, late, overtaken,
+                  given_up);
+  };
+  // A fate that the log has, and that its command's sender has yet to deliver.
+  struct Unseen {
+    record::Position command = 0;
+    record::Position told = 0;
+    StreamId stream = 0;
+    vehicle::Fate fate{};
+
+    KESTREL_SAVED(command, told, stream, fate);
   };
   // The commands that make one and the same frame, which the segment cannot tell apart.
   struct Tally {
@@ -157,10 +169,14 @@ class Gateways {
     int burst_frames = 0;         // that an injected burst has yet to destroy
     Nanos ended_at = kNever;
     bool served = false;  // the view has a gateway
+    std::vector<Unseen> unseen{};
+    std::map<NodeId, record::Position> senders{};  // of commands: the next position that each delivers
+    Nanos unserved_since = kNever;
+    Nanos unknowable_at = kLongAgo;  // frames were lost that no gateway can count exactly
 
     KESTREL_SAVED(id, gateways, readings, commands, tallies, set_points, newest_written, cable_fault, outage,
                   errors, crashed_at, refused_at, silenced_at, busy, idle_since, forgotten_at, burst_frames,
-                  ended_at, served);
+                  ended_at, served, unseen, senders, unserved_since, unknowable_at);
   };
 
   void start_afresh();
@@ -201,6 +217,7 @@ class Gateways {
   void take_reading(Segment& segment, const record::HistoryEntry& entry, Nanos at, bool is_newest);
   [[nodiscard]] bool has_twin(const Readings& readings, StreamId stream, const Frame& frame) const;
   void take_gap(Segment& segment, StreamId stream, std::uint32_t count, Nanos at);
+  void note_unknowable(Segment& segment, Nanos now) const;
   void judge_readings(Segment& segment, bool at_end);
   void judge_loss(Segment& segment, StreamId stream, const Frame& frame, bool is_stuck);
 
@@ -208,7 +225,10 @@ class Gateways {
   static Key key_of(const can::Frame& frame);
   [[nodiscard]] std::int64_t most_writes(StreamId stream) const;
   void take_command(Segment& segment, const record::HistoryEntry& entry, record::Position position, Nanos at);
-  void settle(Segment& segment, record::Position through, vehicle::Fate fate, Nanos at);
+  void give_up(Command& command);
+  void take_exclusion(Segment& segment, NodeId sender);
+  void check_senders_room(Segment& segment, NodeId sender, Nanos at);
+  void settle(Segment& segment, record::Position through, vehicle::Fate fate, const Delivered& by);
   void settle(Segment& segment, const Command& command, vehicle::Fate fate, Nanos at);
   [[nodiscard]] bool had_its_chance(const Segment& segment, const Command& command) const;
   static void pass_write_on(Segment& segment);

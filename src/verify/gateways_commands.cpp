@@ -43,15 +43,73 @@ void Gateways::take_command(Segment& segment, const record::HistoryEntry& entry,
   if (plan_of(segment).mapping_of(entry.stream)->repeat)
     segment.set_points[frame.arbitration_key()] = {frame, position};
   const Command command{position, frame, entry.stream, at, segment.busy};
+  const NodeId sender = context_->vehicle.streams[entry.stream].sender;
+  segment.senders.try_emplace(sender);
+  check_senders_room(segment, sender, at);
   if (!segment.served && tells_) return settle(segment, command, Fate::dropped, at);
   segment.commands.insert(std::ranges::upper_bound(segment.commands, position, {}, &Command::position),
                           command);
 }
 
-void Gateways::settle(Segment& segment, record::Position through, Fate fate, Nanos at) {
+void Gateways::give_up(Command& command) {
+  if (tells_ && !std::exchange(command.given_up, true))
+    ++figures_of(command.stream).fates[static_cast<std::size_t>(Fate::uncertain)];
+}
+
+// A sender that has no room for one more open command tells its program that the oldest is uncertain.
+void Gateways::check_senders_room(Segment& segment, NodeId sender, Nanos at) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  std::size_t room = 0;
+  std::size_t open = 0;
+  for (const Segment& one : segments_) {
+    room += vehicle.untold_commands(plan_of(one), sender);
+    open += one.commands.size();
+  }
+  if (!tells_ || open < room) return;
+  Command* oldest = nullptr;
+  open = 0;
+  for (Segment& one : segments_) {
+    for (Command& command : one.commands) {
+      if (command.given_up || vehicle.streams[command.stream].sender != sender) continue;
+      ++open;
+      if (oldest == nullptr || command.position < oldest->position) oldest = &command;
+    }
+  }
+  if (open < room) return;
+  give_up(*oldest);
+  if (!is_faultless(segment, oldest->given)) return;
+  blame(segment, Promise::no_silent_failure, "command-lost", at,
+        fmt::format("the command at position {} was told to be uncertain, since its fate came too late",
+                    oldest->position));
+}
+
+// It tells its program that those which it has delivered are uncertain, unless it has seen their fates.
+void Gateways::take_exclusion(Segment& segment, NodeId sender) {
+  if (!segment.senders.contains(sender)) return;
+  const record::Position next = segment.senders[sender];
+  const auto is_its = [&](StreamId stream, record::Position position) {
+    return context_->vehicle.streams[stream].sender == sender && position < next;
+  };
+  for (Command& command : segment.commands) {
+    if (is_its(command.stream, command.position)) give_up(command);
+  }
+  for (Unseen& one : segment.unseen) {
+    if (!is_its(one.stream, one.command) || one.told < next) continue;
+    --figures_of(one.stream).fates[static_cast<std::size_t>(std::exchange(one.fate, Fate::uncertain))];
+    ++figures_of(one.stream).fates[static_cast<std::size_t>(Fate::uncertain)];
+  }
+}
+
+void Gateways::settle(Segment& segment, record::Position through, Fate fate, const Delivered& by) {
+  std::erase_if(segment.unseen, [&](const Unseen& one) {
+    return one.told < segment.senders[context_->vehicle.streams[one.stream].sender];
+  });
   for (; !segment.commands.empty() && segment.commands.front().position <= through;
        segment.commands.pop_front()) {
-    settle(segment, segment.commands.front(), fate, at);
+    const Command& command = segment.commands.front();
+    if (tells_ && !command.given_up)
+      segment.unseen.push_back({command.position, by.position, command.stream, fate});
+    settle(segment, command, fate, by.at);
     if (fate != Fate::written) pass_write_on(segment);
   }
 }
@@ -143,7 +201,7 @@ void Gateways::settle(Segment& segment, const Command& command, Fate fate, Nanos
   if (fate == Fate::dropped || (is_once && !mapping.repeat))
     tally.most -= most_writes(command.stream) - (is_once ? 1 : 0);
   tally.dropped += fate == Fate::dropped ? 1 : 0;
-  if (tells_) figures_of(command.stream).fates[static_cast<std::size_t>(fate)] += 1;
+  if (tells_ && !command.given_up) figures_of(command.stream).fates[static_cast<std::size_t>(fate)] += 1;
   if (tally.acknowledged < tally.least) {
     tally.least = tally.acknowledged;
     fail(Promise::no_silent_failure, "command-lost", "but the segment has not carried it");

@@ -36,11 +36,16 @@ void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
 
   // It is no new frame if it is another station's line of the same, or a retransmission with a counter.
   const Nanos near = is_real ? vehicle.bound.removal / 8 : Nanos{0};
+  const Nanos gap = gap_of(vehicle.streams[mapping.stream]);
   Frame* same = nullptr;
   bool is_newest = true;
   for (std::deque<Frame>* frames : {&readings.pending, &readings.passed}) {
     for (Frame& one : std::views::reverse(*frames)) {
-      const bool is_repeat = std::exchange(is_newest, false) && !mapping.counter.empty();
+      const bool is_alike =
+          std::exchange(is_newest, false) && !mapping.counter.empty() && one.data == frame.data;
+      frame.came_round |=
+          is_alike && one.sent && frame.queued > one.at && line.at >= one.at + gap + slack(gap);
+      const bool is_repeat = is_alike && !frame.came_round;
       if (!is_repeat && one.at < line.at - near) break;
       if (one.data == frame.data && (is_repeat || (one.heard_by & frame.heard_by) == 0)) same = &one;
     }
@@ -53,7 +58,6 @@ void Gateways::hear_reading(Segment& segment, const vehicle::Mapping& mapping,
   }
   if (is_real && frame.witnesses != 0) ++figures_of(mapping.stream).offered;
 
-  const Nanos gap = gap_of(vehicle.streams[mapping.stream]);
   if (line.at < readings.turn + (is_real ? slack({}) : 2 * vehicle.hardware.jitter))
     readings.too_fast_at = line.at;
   if (line.at < readings.turn + gap + gap / kSlowestGain) readings.no_room_at = line.at;
@@ -86,6 +90,18 @@ void Gateways::check_pace(Segment& segment, NodeId station, const record::Event&
     blame(segment, Promise::no_silent_failure, "reading-held", frame->at,
           fmt::format("a reading of {} was submitted only at {}", stream.name, millis(submit.at)));
   }
+  // Of a device that sends too fast, a gateway that nothing has held up submits the newest frame.
+  const auto is_newer = [&](const Frame& one) {
+    return contains(one.witnesses, station) && one.at + slack({}) <= submit.at;
+  };
+  if (is_known && tells_ && readings.too_fast_at >= frame->at &&
+      std::any_of(newest_first.begin(), frame, is_newer) && is_calm(segment, since) &&
+      std::max(segment.crashed_at, segment.refused_at) < since &&
+      std::ranges::none_of(segment.gateways, &Gateway::going)) {
+    blame(segment, Promise::agreement, "reading-not-heard", submit.at,
+          fmt::format("{} submitted a reading of {} that was not the newest frame",
+                      context_->name(submit.node), stream.name));
+  }
   if (submit.at >= last + gap_of(stream) - slack(gap_of(stream)) || gateway.member_since > last ||
       gateway.going || submit.at >= segment.ended_at || gateway.stalled_until + slack({}) >= last)
     return;
@@ -113,7 +129,12 @@ std::deque<Gateways::Frame>::iterator Gateways::frame_of(Segment& segment, Strea
   Readings& readings = segment.readings[stream];
   std::deque<Frame>& pending = readings.pending;
   const Nanos turn = least_turn(segment, stream, station);
-  const auto oldest = std::ranges::find(pending, data, &Frame::data);
+  // After an outage, one with a counter that has come round may lie behind one that this gateway missed.
+  const bool has_counter = !context_->vehicle.mapping_of(stream)->counter.empty();
+  const auto heard = std::ranges::find_if(pending, [&](const Frame& one) {
+    return one.data == data && (!has_counter || contains(one.heard_by, station));
+  });
+  const auto oldest = heard != pending.end() ? heard : std::ranges::find(pending, data, &Frame::data);
   auto frame = oldest;
   for (; frame != pending.end(); frame = std::ranges::find(frame + 1, pending.end(), data, &Frame::data)) {
     const auto next = frame + 1;
@@ -150,7 +171,9 @@ void Gateways::take_reading(Segment& segment, const record::HistoryEntry& entry,
   if (std::ranges::none_of(readings.pending, was_heard) && std::ranges::none_of(readings.passed, was_heard) &&
       std::ranges::none_of(readings.skipped, was_heard)) {
     fail("reading-not-heard", "that it had not heard");
-  } else if (frame == readings.pending.end()) {
+  } else if (frame == readings.pending.end() ||
+             (frame->came_round && frame == readings.pending.begin() && !readings.passed.empty() &&
+              readings.passed.back().data == entry.data)) {
     fail("reading-repeated", "that was no newer than the one before it");
   }
   if (frame == readings.pending.end()) return;
@@ -171,14 +194,44 @@ bool Gateways::has_twin(const Readings& readings, StreamId stream, const Frame& 
                             &Frame::data) != 0;
 }
 
-// After a fault a gateway may also count a frame that the other then passes on, or guess at an overrun.
+// A gateway must estimate what no member's software has seen: if it stalls with no other there to hear, or if
+// it has been out of the group and the other cannot tell it where the log's readings stop.
+void Gateways::note_unknowable(Segment& segment, Nanos now) const {
+  const Nanos lately = now - context_->vehicle.hardware.deadline_recovery();
+  const auto has_stalled = [&](const Gateway& one) { return one.stalled_until >= lately; };
+  const auto is_member = [&](const Gateway& one) { return one.member_since <= now; };
+  const auto is_witness = [&](const Gateway& one) {
+    return one.member_since < lately && !has_stalled(one) && !one.cut.since(lately) && !one.going;
+  };
+  const std::vector<Gateway>& gateways = segment.gateways;
+  const bool is_watched = std::ranges::any_of(gateways, is_witness) && !segment.cable_fault.since(lately) &&
+                          !segment.errors.since(lately);
+  if (std::ranges::none_of(gateways, is_member))
+    segment.unserved_since = std::min(segment.unserved_since, now);
+  if (std::ranges::all_of(gateways, is_member)) segment.unserved_since = kNever;
+  const bool lacks_word = segment.unserved_since != kNever &&
+                          (now > segment.unserved_since + 3 * context_->vehicle.hardware.report_interval() ||
+                           now >= segment.ended_at);
+  const bool has_forgotten = segment.unserved_since != kNever && segment.crashed_at != kLongAgo;
+  if (lacks_word || has_forgotten || (!is_watched && std::ranges::any_of(gateways, has_stalled)))
+    segment.unknowable_at = now;
+}
+
 void Gateways::take_gap(Segment& segment, StreamId stream, std::uint32_t count, Nanos at) {
   Readings& readings = segment.readings[stream];
   readings.gaps.emplace_back(at, count);
   figures_of(stream).in_gaps += count;
   readings.countable -= count;
   const Nanos since = at - 4 * context_->vehicle.hardware.deadline_recovery();
-  if (readings.countable < 0 && is_calm(segment, since) && segment.crashed_at < since) {
+  const Nanos lately = std::min(since, segment.silenced_at - (at - since));
+  // Gateways that are giving up frames, and hold different ones, each count some that the other passes on.
+  const bool is_deaf =
+      segment.cable_fault.since(lately) || segment.errors.since(lately) ||
+      std::ranges::any_of(segment.gateways, [&](const Gateway& one) { return one.cut.since(lately); });
+  const bool may_differ = readings.too_fast_at >= lately || (is_deaf && segment.refused_at >= lately);
+  const bool is_known = (segment.unknowable_at < lately && !may_differ) ||
+                        (is_calm(segment, since) && segment.crashed_at < since);
+  if (readings.countable < 0 && is_known) {
     blame(segment, Promise::agreement, "gap-not-due", at,
           fmt::format("a gap of {} counts {} frames, which is more than were lost",
                       context_->vehicle.streams[stream].name, count));
@@ -228,11 +281,12 @@ void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame,
   const Nanos since = (is_twin ? std::min(frame.at, readings.emptied_at) : frame.at) -
                       4 * vehicle.hardware.deadline_recovery();
   const bool has_crashed = segment.crashed_at >= since;
-  if (frame.sent && is_calm(segment, since) && !segment.errors.since(since) && readings.too_fast_at < since &&
-      segment.refused_at < since && !(has_crashed && (is_twin || readings.no_room_at >= since)))
+  if (frame.sent && !frame.came_round && is_calm(segment, since) && !segment.errors.since(since) &&
+      readings.too_fast_at < since && segment.refused_at < since &&
+      !(has_crashed && (is_twin || readings.no_room_at >= since)))
     return fail("though the device kept its pace and a gateway was at work");
-  if (is_twin) return;
-  if (is_stuck && has_one_sound_gateway(segment, since) && segment.refused_at < since)
+  if (is_twin && !frame.came_round) return;
+  if (is_stuck && !frame.came_round && has_one_sound_gateway(segment, since) && segment.refused_at < since)
     return fail("nor any later one, though a gateway heard them");
   while (!readings.gaps.empty() &&
          (readings.gaps.front().first < frame.at || readings.gaps.front().second == 0))

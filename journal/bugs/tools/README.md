@@ -20,6 +20,7 @@
 | [aimed-campaign-says-not-tried-of-a-trigger-that-fired](aimed-campaign-says-not-tried-of-a-trigger-that-fired.md) | closed | [`test_a_trigger_that_only_the_drawn_faults_fire_counts_as_tried`](../../../tests/system/tools/test_seen_failures.py) |
 | [another-runs-disk-passes-if-it-shares-no-entry](another-runs-disk-passes-if-it-shares-no-entry.md) | closed | [`UnnamedDisks.TwoThatShareNoEntryWaitForTheThird`](../../../tests/flatsat/run_roll_test.cpp) |
 | [any-local-user-commands-through-the-link](any-local-user-commands-through-the-link.md) | closed | [`test_another_user_commands_only_if_named`](../../../tests/system/ground/test_ground_link.py) |
+| [branch-keeps-the-trunks-file-in-a-private-mapping](branch-keeps-the-trunks-file-in-a-private-mapping.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
 | [branch-loses-the-file-locks-that-its-programs-hold](branch-loses-the-file-locks-that-its-programs-hold.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
 | [branches-inherit-a-file-that-an-earlier-branch-replaced](branches-inherit-a-file-that-an-earlier-branch-replaced.md) | closed | [`test_a_branch_gives_what_an_ordinary_run_does`](../../../tests/system/tools/test_branches.py) |
 | [branches-share-an-fmus-temporary-files-and-miss-a-bug](branches-share-an-fmus-temporary-files-and-miss-a-bug.md) | closed | [`test_each_branch_has_its_own_files_of_an_fmu`](../../../tests/system/devices/test_fmus.py) |
@@ -90,10 +91,12 @@
 | [report-shows-retired-streams-as-too-slow](report-shows-retired-streams-as-too-slow.md) | closed | [`test_the_page_gives_no_bound_for_a_retired_stream`](../../../tests/system/tools/test_report.py) |
 | [report-why-omits-lasting-faults](report-why-omits-lasting-faults.md): the report left out a fault that was still in force | closed | [`test_report.py`](../../../tests/system/tools/test_report.py) |
 | [reports-that-were-not-true](reports-that-were-not-true.md): five small faults in what the tools say | closed | [`test_an_interrupted_run_replays_without_its_trigger`](../../../tests/system/tools/test_true_reports.py) |
+| [resume-after-a-refusal-keeps-what-a-program-did-without-its-file](resume-after-a-refusal-keeps-what-a-program-did-without-its-file.md) | closed | [`test_a_flight_that_lacked_a_file_is_not_resumed`](../../../tests/system/tools/test_working_copies.py) |
 | [resume-with-another-protect-breaks-a-sound-run](resume-with-another-protect-breaks-a-sound-run.md) | closed | [`test_a_wider_protect_does_not_reach_back_into_earlier_parts`](../../../tests/system/tools/test_resumed_tools.py) |
 | [resumed-fleet-shows-the-wrong-time](resumed-fleet-shows-the-wrong-time.md) | closed | [`test_a_resumed_fleet_shows_vehicle_time`](../../../tests/system/tools/test_resumed_tools.py) |
 | [saturated-device-signal-ends-the-bus](saturated-device-signal-ends-the-bus.md) | closed | [`test_a_simulated_device_saturates`](../../../tests/system/tools/test_wide_signals.py) |
 | [saved-failure-replays-only-where-it-was-found](saved-failure-replays-only-where-it-was-found.md) | closed | [`test_moved_failures.py`](../../../tests/system/tools/test_moved_failures.py) |
+| [script-in-a-linked-folder-writes-to-the-users-files](script-in-a-linked-folder-writes-to-the-users-files.md) | closed | [`test_a_script_behind_a_link_runs_from_the_copy`](../../../tests/system/tools/test_working_copies.py) |
 | [setup-lacks-venv-and-make](setup-lacks-venv-and-make.md): two steps of the manual failed on a bare Debian | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
 | [shard-forgets-a-failure-after-a-resume-or-a-moved-folder](shard-forgets-a-failure-after-a-resume-or-a-moved-folder.md) | closed | [`test_a_shard_keeps_a_failure_through_a_resume_or_a_move`](../../../tests/system/tools/test_kept_failures.py) |
 | [shrinking-swaps-a-programs-failure-for-another-that-never-happened](shrinking-swaps-a-programs-failure-for-another-that-never-happened.md) | closed | [`test_shrinking_keeps_the_failure_and_the_commands`](../../../tests/system/tools/test_seen_failures.py) |
@@ -107,4 +110,5 @@
 | [timed-campaign-forgets-finished-seeds-and-their-failures-when-resumed](timed-campaign-forgets-finished-seeds-and-their-failures-when-resumed.md) | closed | [`test_a_timed_campaign_goes_on_from_the_runs_that_it_had_finished`](../../../tests/system/tools/test_seen_failures.py) |
 | [vcd-stays-stuck-after-repair](vcd-stays-stuck-after-repair.md): a repaired bus stayed dead in the VCD | closed | [`test_export.py`](../../../tests/system/tools/test_export.py) |
 | [wait-gives-another-nodes-line](wait-gives-another-nodes-line.md) | closed | [`test_a_wait_gives_only_what_its_own_node_has_delivered`](../../../tests/system/ground/test_send.py) |
+| [write-through-mmap-is-lost-when-results-are-on-tmpfs](write-through-mmap-is-lost-when-results-are-on-tmpfs.md) | closed | [`test_a_write_through_a_mapping_is_kept_on_any_volume`](../../../tests/system/tools/test_working_copies.py) |
 | [xtce-that-real-readers-misread](xtce-that-real-readers-misread.md): a number with one label, and an opcode after a little-endian argument | closed | [`test_a_number_with_a_label_is_read_in_sequence_at_any_value`](../../../tests/system/ground/test_xtce.py) |

@@ -59,6 +59,13 @@ def ignored_reading(history):
 
 def stale_reading_of_a_babbler(history):
     submit = first(history, 200_000, ev="submit", stream="battery.charge")
+    newest = first(history, ev="frame", frame="181#" + submit["data"].upper())
+    older = first(history, newest["t"] - 17_000, ev="frame", segment=newest["segment"], frame="181#")
+    resubmit(history, submit, older["frame"][4:].lower())
+
+
+def frame_of_a_babbler_that_no_gap_counts(history):
+    submit = first(history, 200_000, ev="submit", stream="battery.charge")
     frame = first(history, ev="frame", frame="181#" + submit["data"].upper())
     history.append(frame | {"t": submit["t"] - 2, "frame": "181#00000000"})
 
@@ -165,7 +172,8 @@ def old_command_again(history):
         (nothing, None),
         (changed_reading, "agreement/reading-not-heard"),
         (reading_of_a_deaf_gateway, "agreement/reading-not-heard"),
-        (stale_reading_of_a_babbler, "no_silent_failure/reading-lost"),
+        (stale_reading_of_a_babbler, "agreement/reading-not-heard"),
+        (frame_of_a_babbler_that_no_gap_counts, "no_silent_failure/reading-lost"),
         (retransmission_in_spite_of_a_counter, "agreement/reading-repeated"),
         (delivered_reading_again_at_the_takeover, "agreement/reading-repeated"),
         (both_pass_a_reading_on, "agreement/reading-repeated"),

@@ -14,6 +14,7 @@ from pair import (
     assert_all_crossed,
     data,
     delivered,
+    fates,
     fault,
     frames,
     scenario,
@@ -185,6 +186,17 @@ def test_a_mended_cut_doubles_no_command_although_the_active_gateway_goes(fly, k
         got = frames(history, "201", "valve")
         assert any(line["heard_by"] == ["valve"] for line in got) and got[-1]["sent_by"] == ["gw-b"]
         assert len(set(data(got))) == len(got)
+
+
+def test_by_default_a_mended_cut_and_a_crash_double_only_a_command_that_is_told_as_uncertain(fly):
+    streams = f"{SPEED}period_ms = 10, offset_ms = 1}}, {{{TORQUE.replace('wheel', 'valve')}period_ms = 5"
+    split = 'kind = "split", segment = "wheels", side = ["gw-a", "valve"], at_ms = 100, for_ms = 25'
+    for at in range(103, 125, 4):
+        history = fly(streams, split, fault("crash", "gw-a", at), duration_s=0.25, nodes=WITH_VALVE)
+        got = frames(history, "201", "valve")
+        assert any(line["heard_by"] == ["valve"] for line in got) and got[-1]["sent_by"] == ["gw-b"]
+        for command, fate in zip(data(delivered(history, "torque")), fates(history)):
+            assert data(got).count(command) <= (2 if fate == "uncertain" else 1)
 
 
 def fly_beside_a_burst(fly, reading, **more):
