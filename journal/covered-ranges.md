@@ -57,6 +57,7 @@ With five computers, one of them dead, and 0.2 s of retention, a refill took:
 
 A disk cannot cover those holes, since the dead computer may have the only copy of an accepted entry there. So it tells of no range between two gaps that has nothing to give.
 What is left at 150 restarts I did not trace. The other holders' rows are out of date after their trims, which may be it.
+If each era does leave a last message, the refill is still slow: see [the open bug](bugs/durability/eras-with-last-messages-slow-the-refill.md).
 
 ## What it costs
 

@@ -8,6 +8,7 @@
 
 **Fix.** A list has a digest of its disk's last messages while some are unclaimed. A disk that no other can add to covers the whole stretch at once. Disks that differ first come to one limit.
 
-**Still open.** If their last messages really differ, or a computer is away, they are still claimed one by one. Swaps within the next few seconds can then be too slow for thousands of last messages.
+**Still open.** If their last messages really differ, or a computer is away, they are still claimed one by one. With five computers, one of them dead, and 1,900 last messages, four swaps 2 s apart lost none. Disks that differ were not tried at that size.
+Beside a dead computer the lists then go from window to window for good, and `fetch_latest` at first waited for them. Now only a lost disk does.
 
 **Test.** `LastMessagesBench.AreCoveredWithoutACopyByDisksThatCoverNothingButAgree`.

@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+from known import known_breach
 from runs import json_lines
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 
@@ -21,6 +22,13 @@ def settings(count, size, gap_ms):
 def vehicle_with(folder, *streams, head="", hardware="", retention_s=0.1):
     head += f"[hardware]\ndisk_retention_s = {retention_s}\n{hardware}"
     return write_vehicle(folder, ["a", "b", "c"], ["sensor", "clock"], *streams, head=head)
+
+
+def five_computers(folder, *streams):
+    head = "[hardware]\ndisk_retention_s = 0.2"
+    return write_vehicle(
+        folder, list("abcde"), ["sensor"], stream("tick", "sensor", 0.6), *streams, head=head
+    )
 
 
 def swap(node, at_ms):
@@ -55,9 +63,7 @@ def test_swaps_at_the_promised_pace_lose_no_last_message(
 
 def test_restarts_beside_a_dead_computer_leave_the_refill_its_pace(simulate, tmp_path):
     """Their holes cannot be closed, so no disk covers them. The spare capacity needs 0.1 s."""
-    streams = stream("tick", "sensor", 0.6), *settings(20, 8, 3)
-    head = "[hardware]\ndisk_retention_s = 0.2"
-    vehicle = write_vehicle(tmp_path, list("abcde"), ["sensor"], *streams, head=head)
+    vehicle = five_computers(tmp_path, *settings(20, 8, 3))
     faults = [crash("e", 300), swap("a", 7000)]
     for at_ms in range(500, 6500, 300):
         faults += [fault("power_cycle", at_ms, for_ms=5), crash("e", at_ms + 6)]
@@ -116,3 +122,20 @@ def test_analyze_allows_for_all_that_the_disks_keep(kestrel, simulate, tmp_path,
     printed_s = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)["disk"]["refill_s"]
     refills = simulate(vehicle, write_scenario(tmp_path, 12 + printed_s, swap("c", 12_000)))["refills"]
     assert refills["whole"] == 1 and refills["slowest_us"] / 1e6 > printed_s / 5
+
+
+@pytest.mark.known_failure(
+    "each era's last message is a run of its own in the lists, which slows the refill",
+    "durability/lost",
+    "timeliness/refused",
+)
+def test_swaps_lose_no_last_message_of_many_eras_beside_a_dead_computer(simulate, tmp_path):
+    once = (stream(f"s{n}", "sensor", 1e6, "slow", ground=True) for n in range(80))
+    faults = [crash("e", 300)]
+    for n, at_ms in enumerate(range(500, 12_500, 150)):
+        faults += [fault("power_cycle", at_ms, for_ms=5), crash("e", at_ms + 6)]
+        faults.append(fault("send", at_ms + 120, stream=f"s{n}", data="00" * 8))
+    faults += [swap(node, 13_500 + 250 * place) for place, node in enumerate("abcd")]
+    summary = simulate(five_computers(tmp_path, *once), write_scenario(tmp_path, 15.5, *faults), judged=False)
+    with known_breach():
+        assert summary["violations"] == 0
