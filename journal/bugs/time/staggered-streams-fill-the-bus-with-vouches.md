@@ -11,6 +11,9 @@ It also took ticks to wait for each other's rounds, which they never do.
 
 **A regression.** At first every long chain lost its ticks. A model tester found that a dense one, whose frames go back to back and do share a round, was then late. Such a chain keeps them.
 
+**Still open.** On a strained bus a long dense chain loses its ticks all the same, since its rounds are counted too often. Of a model tester's 240 chains, 9 are late that were not, and 14 no longer are.
+`experiments/dense-chains.patch` cures the one that was tried. `test_a_long_dense_chain_keeps_its_one_round_on_a_strained_bus` is expected to fail.
+
 **Cost.** Those messages wait to share a round: the slowest takes 4.2 of its 4.5 ms. No vehicle in `vehicles/` has another plan.
 
 **Tests.** `test_their_vouches_do_not_fill_the_bus` and `test_a_dense_chain_keeps_its_one_round`.
