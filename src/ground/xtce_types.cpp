@@ -74,13 +74,15 @@ std::string XtceNames::take(std::string_view wanted) {
   return name;
 }
 
-// A number's special values stand alone, or at the top of its range. A parameter must list every value, so it
+// A number's special values stand alone, or at an end of its range. A parameter must list every value, so it
 // must be narrow, and its states numbered from the start.
 bool is_enumeration(const vehicle::Signal& signal, Use use) {
-  const vehicle::SignalValue last_state =
-      use == Use::parameter ? 2 : std::max<vehicle::SignalValue>(signal.raw_range().last - kSpecialValues, 2);
+  const auto [low, high] = signal.raw_range();
+  const int special = signal.bits >= kWidestEnumeration ? kSpecialValues : 0;
+  const vehicle::SignalValue first_state = use == Use::parameter || low == 0 ? 0 : low + special;
+  const vehicle::SignalValue last_state = use == Use::parameter ? 2 : high - special;
   const auto states = std::ranges::count_if(signal.labels, [&](const auto& label) {
-    return label.first <= last_state && can_list(signal, label.first);
+    return label.first >= first_state && label.first <= last_state && can_list(signal, label.first);
   });
   return states >= std::min(signal.bits, 2) && (use == Use::argument || signal.bits <= kWidestEnumeration) &&
          !is_scaled(signal) && signal.unit.empty();

@@ -78,21 +78,24 @@ void require_access(const fs::path& folder, const vehicle::Vehicle& vehicle, Nod
 }
 
 // A copy that is made while the computers drop a log file can lack that file, and the one to which its last
-// messages have moved. Programs must not act on such a log.
-void require_whole_copy(const record::Reader& reader, const fs::path& folder, record::Position log_from) {
+// messages have moved. Programs must not act on such a log. Any other loss is left to the verdict.
+void require_whole_copy(const record::Reader& reader, const fs::path& folder, const Admission& admission) {
   const record::RunInfo& info = reader.info();
-  verify::Checker checker(info, log_from);
+  verify::Checker checker(info, admission.log_from);
   reader.replay(checker, {.from = reader.checkpoint_before(kNever)});
   const std::uint64_t known = checker.own_verdict()[verify::Promise::durability].breaches;
-  verify::RecoveredLog log = store::gathered_log(folder, info);
-  log.retained_earlier = log_from;
+  verify::RecoveredLog log = store::gathered_log(folder, info, admission.remote_disks);
+  if (!log.stream_ends) return;
+  const std::vector<record::Position> found = log.stream_ends({});
+  const std::vector<record::Position>& owed = checker.stream_ends();
+  if (std::equal(owed.begin(), owed.end(), found.begin(), std::less_equal())) return;
+  log.retained_earlier = admission.log_from;
   static_cast<void>(checker.finish(log));
   const verify::Verdict& verdict = checker.own_verdict();
   if (verdict[verify::Promise::durability].breaches == known || verdict.passed_limit) return;
   throw InputError(
       "its disks lack accepted messages, as `kestrel check` shows; if this is a copy of a running vehicle, "
-      "take "
-      "it again from a snapshot, or while the vehicle is stopped");
+      "take it again from a snapshot, or while the vehicle is stopped");
 }
 
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
@@ -160,7 +163,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
         "them first, and if this is a backup, take it again while the vehicle is stopped");
   }
   if (info.vehicle.hardware.disk_retention && !reader.extent().finished && verify::keeps_log(info.protocol))
-    require_whole_copy(reader, options.folder, admission.log_from);
+    require_whole_copy(reader, options.folder, admission);
   // Before 0.5.0 only this file named the log, and launchers' folders have copies of it.
   if (admission.lineage.empty()) {
     const std::string id = store::read_id(options.folder);

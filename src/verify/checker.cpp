@@ -128,6 +128,8 @@ const Verdict& Checker::own_verdict() const {
   return (*std::ranges::min_element(readings_, {}, rank))->verdict();
 }
 
+const std::vector<record::Position>& Checker::stream_ends() const { return readings_.front()->stream_ends(); }
+
 const BlockDigests& Checker::accepted() const { return readings_.front()->accepted(); }
 
 const BlockDigests& Checker::delivered() const { return readings_.front()->delivered(); }

@@ -56,6 +56,8 @@ class Checker final : public record::Observer {
   [[nodiscard]] const BlockDigests& accepted() const;
   // Likewise what has been delivered, once it has finished without a log.
   [[nodiscard]] const BlockDigests& delivered() const;
+  // By stream: just after its last accepted message.
+  [[nodiscard]] const std::vector<record::Position>& stream_ends() const;
   [[nodiscard]] const Copies& copies() const;
   [[nodiscard]] const record::SavedEnds& saved_ends() const;
   // A disk has lost what it had synced, and no injected fault explains that.

@@ -53,6 +53,8 @@ void Durability::note_losses(const Copies& copies) {
 
 // A computer that is down may have synced more than it has told.
 void Durability::note_void(const record::Holding& dropped, const Copies& copies) {
+  // A checkpoint of 0.8.0 has only the disks' limits.
+  for (const auto& [node, disk] : disks_) dropped_to_ = std::max(dropped_to_, disk.limit);
   record::Position first = std::exchange(dropped_to_, std::max(dropped_to_, dropped.end));
   if ((context_->vehicle.computers() & ~context_->situation.health().correct) != 0) return;
   for (; first < dropped.end; first = copies.end_of(first)) {

@@ -24,6 +24,7 @@ class Durability {
   void on_replaced(NodeSet disks, const Copies& copies);
   [[nodiscard]] const BlockDigests& accepted() const { return accepted_; }
   [[nodiscard]] const BlockDigests& delivered() const { return delivered_; }
+  [[nodiscard]] const std::vector<record::Position>& stream_ends() const { return latest_.ends(); }
   void finish(const RecoveredLog& log);
 
   KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,

@@ -244,6 +244,8 @@ void Reading::on_holding(const record::Holding& holding) {
 
 Durability& Reading::durability() const { return dynamic_cast<AgreedOrder&>(*deliveries_).durability(); }
 
+const std::vector<record::Position>& Reading::stream_ends() const { return durability().stream_ends(); }
+
 const BlockDigests& Reading::accepted() const { return durability().accepted(); }
 
 const BlockDigests& Reading::delivered() const { return durability().delivered(); }

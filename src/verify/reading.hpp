@@ -56,6 +56,7 @@ class Reading {
   [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
   [[nodiscard]] const BlockDigests& accepted() const;
+  [[nodiscard]] const std::vector<record::Position>& stream_ends() const;
   [[nodiscard]] const BlockDigests& delivered() const;
 
   KESTREL_SAVED_EXCEPT((protocol_, keeps_log_, deliveries_), context_, submits_, membership_, leavers_,

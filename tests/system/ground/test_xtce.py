@@ -174,6 +174,16 @@ def test_an_argument_with_states_takes_only_those(linked):
     assert xtce.encode("arm", key="armed", count=7)[6:] == bytes([170, 7])
 
 
+def test_special_values_lie_at_the_ends_of_a_wide_range(linked):
+    signals = [
+        dict(name="celsius", start_bit=0, bits=8, type="signed", labels={-128: "invalid", -127: "error"}),
+        dict(name="gear", start_bit=8, bits=3, labels={1: "low", 3: "high", 4: "park"}),
+    ]
+    xtce, _, _ = linked([stream("set", 2, signals, ground=True)])
+    names = "celsius_Type", "celsius_Argument", "gear_Argument"
+    assert [len(list(xtce.types[f"set_{name}"].iter("Enumeration"))) for name in names] == [0, 0, 3]
+
+
 def test_a_command_keeps_its_opcode_after_a_little_endian_argument(linked, history_of, tmp_path):
     signals = [
         dict(name="target", start_bit=0, bits=16, multiplexer="opcode", when=[1]),

@@ -1,5 +1,6 @@
 """A restored copy of a running vehicle, beside the disks of the original, which has flown on."""
 
+import os
 import shutil
 import struct
 
@@ -8,7 +9,7 @@ from known import known_breach
 from running import Running, eventually
 from runs import json_lines, summary_of
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
-from stored import files_in, swap
+from stored import files_in, gather, spread, swap
 
 COMPUTERS = ["c0", "c1", "c2"]
 
@@ -173,3 +174,35 @@ def test_a_copy_resumes_although_a_computer_rebooted_between_its_log_file_and_la
             said = kestrel(*words, status=None).stderr
             with known_breach():
                 assert "of another run" not in said
+
+
+def test_a_killed_run_with_a_rotten_block_resumes_and_tells_of_it(kestrel, hold, tmp_path):
+    vehicle = write_vehicle(
+        tmp_path, ["c0"], ["imu"], stream("rate", "imu", 1), head="hardware.disk_retention_s = 60"
+    )
+    with hold(tmp_path / "original", 2, vehicle, "--duration", 60) as run:
+        await_hold(run)
+        copy(tmp_path / "original", killed := tmp_path / "killed")
+    with open(killed / "disks/node-00/00000000.klog", "r+b") as segment:
+        segment.seek(5000)
+        segment.write(b"rotten")
+    result = kestrel("run", vehicle, "--duration", 0.2, "--in-process", "--resume", "--out", killed, status=1)
+    assert "the disks lack the message" in result.stdout
+
+
+def test_a_killed_bus_resumes_beside_copies_that_were_gathered_while_it_ran(binary, six, tmp_path):
+    (vehicle := tmp_path / "vehicle.toml").write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 9\n")
+    spread(binary, vehicle, tmp_path, duration_s=0.5)
+    gather(tmp_path)
+    for segment in tmp_path.glob("run/disks/*/*.klog"):
+        os.truncate(segment, 5000)
+    os.truncate(record := tmp_path / "run/record.kr", record.stat().st_size - 1)
+    spread(binary, vehicle, tmp_path, "--resume")
+
+
+def test_an_earlier_releases_checkpoint_voids_no_last_message(kestrel, root, tmp_path):
+    stored = root / "tests/released/0.8.0/kept"
+    run = shutil.copytree(stored / "run", tmp_path / "run")
+    kestrel("check", run)
+    kestrel("run", stored / "vehicle.toml", "--duration", 0.2, "--in-process", "--resume", "--out", run)
+    assert "07" in [line["data"] for line in json_lines(kestrel("log", run).stdout) if "setting" in line.values()]
