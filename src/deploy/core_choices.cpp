@@ -58,7 +58,11 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     choices.*choice = eased + kLeastRelief <= strain;
     if (choices.*choice) strain = eased;
   }
-  if (strain > kFailing) {
+  // The ticks of a dense chain overlap, and take fewer rounds than are counted for them.
+  bool overlap = false;
+  for (const std::uint64_t tick : plain.ticks_)
+    for_each_node(tick, [&](int rank) { overlap |= (plain.ticks_[rank] & ~tick) != 0; });
+  if (strain > kFailing && !overlap) {
     Choices tried = choices;
     tried.urgent_data_waits = tried.no_ticks = true;
     if (const double eased = strain_with(tried); eased + kLeastReliefOfTicks <= strain) {

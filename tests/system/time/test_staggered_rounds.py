@@ -1,7 +1,6 @@
 """Urgent streams that are spread evenly share their rounds, however close they come."""
 
 import pytest
-from known import known_breach
 from large_vehicles import computers, staggered, units, write_large
 
 
@@ -29,13 +28,6 @@ def test_a_dense_chain_keeps_its_one_round(simulate, tmp_path, apart_ms):
     assert simulate(write_large(tmp_path, 3, 12, streams, rate=4.9), "--duration", 0.3)["late"] == 0
 
 
-@pytest.mark.known_failure(
-    "its rounds are counted too often, so the plan gives its ticks up",
-    "timeliness/deadline",
-    "timeliness/flagged-late",
-)
 def test_a_long_dense_chain_keeps_its_one_round_on_a_strained_bus(simulate, tmp_path):
     streams = [one | {"offset_ms": n / 10} for n, one in enumerate(staggered(24, units(12), "rate", 4))]
-    summary = simulate(write_large(tmp_path, 3, 12, streams, rate=4), "--duration", 0.3, judged=False)
-    with known_breach():
-        assert summary["late"] == 0
+    assert simulate(write_large(tmp_path, 3, 12, streams, rate=4), "--duration", 0.3)["late"] == 0
