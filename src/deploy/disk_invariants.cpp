@@ -14,7 +14,6 @@ const char* DiskInvariants::check_announcement(const protocol::Store& store, Pos
 }
 
 void DiskInvariants::note_safe(Range safe) {
-  safe.end = std::max(safe.end, safe.first);
   if (safe.end <= safe_.end) return;
   if (safe.first != safe_.first) {
     for (auto& [stream, last] : last_)
