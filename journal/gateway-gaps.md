@@ -26,9 +26,9 @@ A gateway reported every frame that it had given up, unless the sum of their has
 | 1 | 0.8.0 | 1 | 9 | 15 | 0 |
 | | now | 0 | 0 | 0 | 0 |
 | 2 | 0.8.0 | 11 | 13 | 72 | 70 |
-| | now | 1 | 5 | 38 | 70 |
+| | now | 1 | 3 | 40 | 70 |
 | 4 | 0.8.0 | 14 | 16 | 121 | 185 |
-| | now | 7 | 8 | 65 | 193 |
+| | now | 7 | 7 | 68 | 193 |
 
 "Too low" includes frames that no surviving gateway heard. The checker found no frame untold that a lasting member had heard. The changes were tuned on these seeds.
 
@@ -38,6 +38,7 @@ A gateway reported every frame that it had given up, unless the sum of their has
 - A reader's absence began when it learnt of its exclusion. One that had stalled then seemed to have gone last. It now begins at its last submit.
 - One outage of both buses still doubled a count, for three reasons. The bytes of a refused reading were known only if it was the newest. The standby's wait was as long as the reader's, so their reports crossed. And both waits ran while the log stood still.
 - In a babble the two gateways may keep different frames, so each counts the other's readings as lost, and the total is a little over twice the loss. We took each such reading off the count, which cured all 5 of those runs with two faults. But a deaf standby then told 6 frames too few, so that is undone.
+- On 1,500 fresh seeds with one fault, one long outage was still counted twice. The standby's room had overflowed with frames that were delivered later, and its report's sum included those. It now leaves them out, though its count cannot.
 
 ## What is left
 

@@ -15,7 +15,8 @@ namespace kestrel::node {
 class LossCount {
  public:
   [[nodiscard]] std::uint32_t count() const { return std::min(count_, vehicle::SegmentReport::kMostCounted); }
-  [[nodiscard]] std::uint32_t sum() const { return sum_; }
+  // Less what the log has accounted for, which the other gateway does not hold as lost.
+  [[nodiscard]] std::uint32_t sum() const { return sum_ - accounted_; }
   // The log has accounted for frames, and this one has yet to find which.
   [[nodiscard]] bool is_unsettled() const { return accounted_ != 0; }
 

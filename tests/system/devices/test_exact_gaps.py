@@ -71,6 +71,13 @@ def test_frames_that_are_refused_in_an_outage_are_counted_once(counts, for_ms):
     assert told == lost and all(lost)
 
 
+def test_an_outage_that_outlasts_the_standbys_room_is_not_counted_twice(counts):
+    streams = f"{SPEED}period_ms = 5}}, {{{EVENT}period_ms = 50"
+    for at_ms in range(160, 200, 8):
+        told, lost = counts(streams, outage(at_ms, 600), duration_s=1, nodes=COMPUTERS)
+        assert lost[0] <= told[0] <= lost[0] + 5
+
+
 @pytest.mark.parametrize("commands", ["", f"}}, {{{TORQUE}period_ms = 2"], ids=["readings", "commands too"])
 @pytest.mark.parametrize("node", ["gw-a", "gw-b"])
 def test_a_full_queue_at_one_gateway_is_counted_by_the_other(counts, node, commands):
