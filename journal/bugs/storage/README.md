@@ -109,3 +109,4 @@
 | [unreadable-disks-are-lost-for-good](unreadable-disks-are-lost-for-good.md) | closed | [`test_disks_that_cannot_be_read_as_a_run_ends_are_not_called_lost_for_good`](../../../tests/system/storage/test_passing_trouble.py) |
 | [upgrade-cannot-resume-a-slow-bus](upgrade-cannot-resume-a-slow-bus.md) | closed | [`test_resumed_bound.py`](../../../tests/system/storage/test_resumed_bound.py) |
 | [used-disk-swapped-in-mid-run](used-disk-swapped-in-mid-run.md) | closed | [`test_swapped_disks.py`](../../../tests/system/storage/test_swapped_disks.py) |
+| [whole-copy-check-refuses-sound-runs](whole-copy-check-refuses-sound-runs.md) | closed | [`test_a_killed_run_with_a_rotten_block_resumes_and_tells_of_it`](../../../tests/system/storage/test_restored_backups.py) |

@@ -111,4 +111,5 @@
 | [vcd-stays-stuck-after-repair](vcd-stays-stuck-after-repair.md): a repaired bus stayed dead in the VCD | closed | [`test_export.py`](../../../tests/system/tools/test_export.py) |
 | [wait-gives-another-nodes-line](wait-gives-another-nodes-line.md) | closed | [`test_a_wait_gives_only_what_its_own_node_has_delivered`](../../../tests/system/ground/test_send.py) |
 | [write-through-mmap-is-lost-when-results-are-on-tmpfs](write-through-mmap-is-lost-when-results-are-on-tmpfs.md) | closed | [`test_a_write_through_a_mapping_is_kept_on_any_volume`](../../../tests/system/tools/test_working_copies.py) |
+| [xtce-mistakes-special-values-for-states](xtce-mistakes-special-values-for-states.md) | closed | [`test_special_values_lie_at_the_ends_of_a_wide_range`](../../../tests/system/ground/test_xtce.py) |
 | [xtce-that-real-readers-misread](xtce-that-real-readers-misread.md): a number with one label, and an opcode after a little-endian argument | closed | [`test_a_number_with_a_label_is_read_in_sequence_at_any_value`](../../../tests/system/ground/test_xtce.py) |
