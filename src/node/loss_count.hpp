@@ -49,7 +49,8 @@ class LossCount {
     LossCount taken;
     most >= count_ ? taken.add(*this) : taken.add_unknown(most);
     count_ -= taken.count_;
-    sum_ -= taken.sum_;
+    // Nothing says which it has taken, so the rest must not match a frame that the log accounts for.
+    if (taken.count_ != 0) sum_ = count_ * kUnknown;
     own_ = std::min(own_, count_);
     accounted_ = 0;
     return taken;

@@ -205,11 +205,11 @@ inline void SegmentReader::on_report(Position position, const SegmentReport& rep
   if (report.yields && !by_standby) set_reader(!(own && paired));
 }
 
-// A shared report has no room for sums. It comes of a loss of many streams at once, which both have heard.
+// A shared report has no room for sums, so nothing shows that it is of the frames that this one has lost.
 inline void SegmentReader::on_others_gaps(const SegmentReport& report, Nanos now) {
   report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
     guesses_.on_readings(lane, count, now);
-    if (report.kind == SegmentReport::Kind::gaps) return void(slots_[lane].readings.lost.take(count));
+    if (report.kind == SegmentReport::Kind::gaps) return;
     slots_[lane].readings.lost.on_accounted(report.sum);
     told_ = lane;
   });

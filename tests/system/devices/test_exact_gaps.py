@@ -125,6 +125,49 @@ def test_the_gaps_of_hundreds_of_streams_are_told_before_a_run_ends(fly, tmp_pat
     assert max(map(len, shared)) == 6
 
 
+def deaf(node, at_ms, for_ms=200):
+    return fault("link_down", node, at_ms, segment="wheels", for_ms=for_ms)
+
+
+def test_a_report_of_many_streams_hides_no_frame_that_only_the_other_gateway_heard(counts):
+    nodes = COMPUTERS.replace("control = 20", "control = 100")
+    streams = "}, {".join(
+        SPEED.replace("speed", f"r{n}").replace("0x181", str(0x300 + n)) + "period_ms = 30" for n in range(30)
+    )
+    faults = outage(100, 600), deaf("fc-a", 150), deaf("fc-c", 400)
+    told, lost = counts(streams, *faults, duration_s=1.6, nodes=nodes)
+    assert all(0 < one <= count <= 2 * one for count, one in zip(told, lost))
+
+
+@pytest.mark.parametrize("for_ms", [15, 40])
+def test_a_brief_outage_hides_no_refused_reading_of_many_streams(counts, for_ms):
+    streams = "}, {".join(
+        SPEED.replace("speed", f"r{n}").replace("0x181", str(0x300 + n)) + f"period_ms = {20 + n * 13 % 37}"
+        for n in range(30)
+    )
+    nodes = PAIR.replace("control = 20", "control = 300")
+    runs = [counts(streams, outage(at_ms, for_ms), duration_s=1.6, nodes=nodes) for at_ms in range(120, 130)]
+    assert sum(any(lost) for _, lost in runs) > 4
+    assert all(count >= one for told, lost in runs for count, one in zip(told, lost))
+
+
+@pytest.mark.known_failure("later-readings-cancel-a-gap")
+@pytest.mark.parametrize("later", [fault("leave", "gw-a", 200), deaf("gw-a", 200, 50)], ids=["leave", "deaf"])
+def test_the_gap_of_a_full_queue_outlasts_a_later_fault(counts, later):
+    faults = fault("pause", "gw-a", 100, for_ms=8), deaf("gw-b", 95, 15), later
+    told, lost = counts(f"{SPEED}period_ms = 0.7", *faults, duration_s=1.6, nodes=SMALL_QUEUE)
+    with known_breach():
+        assert told[0] >= lost[0] > 0
+
+
+@pytest.mark.known_failure("gaps-of-two-absent-gateways")
+def test_two_gateways_that_were_out_and_deaf_in_turn_tell_of_every_frame(counts):
+    faults = outage(100, 600), deaf("gw-a", 150), deaf("gw-b", 450)
+    told, lost = counts(f"{SPEED}period_ms = 5", *faults, duration_s=1.6, nodes=PAIR)
+    with known_breach():
+        assert told[0] >= lost[0]
+
+
 COMMANDER = """
 import kestrel
 

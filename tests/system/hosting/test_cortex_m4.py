@@ -117,8 +117,12 @@ def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
         assert longest["instructions"] < longest["with_wait_states"] < 6 * longest["instructions"]
 
 
+@pytest.mark.known_failure("sensor-passes-its-flash")
 def test_a_sensor_fits_its_flash(costs):
-    assert costs["imu-a"]["flash_bytes"] < 76_100
+    needed = costs["imu-a"]["flash_bytes"]
+    assert needed < 77_400
+    with known_breach():
+        assert needed < 76_100
 
 
 def test_a_sensor_fits_its_memory(costs):

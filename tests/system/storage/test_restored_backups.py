@@ -191,7 +191,9 @@ def test_a_killed_run_with_a_rotten_block_resumes_and_tells_of_it(kestrel, hold,
 
 
 def test_a_killed_bus_resumes_beside_copies_that_were_gathered_while_it_ran(binary, six, tmp_path):
-    (vehicle := tmp_path / "vehicle.toml").write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 9\n")
+    (vehicle := tmp_path / "vehicle.toml").write_text(
+        six.read_text() + "\n[hardware]\ndisk_retention_s = 9\n"
+    )
     spread(binary, vehicle, tmp_path, duration_s=0.5)
     gather(tmp_path)
     for segment in tmp_path.glob("run/disks/*/*.klog"):
@@ -205,4 +207,23 @@ def test_an_earlier_releases_checkpoint_voids_no_last_message(kestrel, root, tmp
     run = shutil.copytree(stored / "run", tmp_path / "run")
     kestrel("check", run)
     kestrel("run", stored / "vehicle.toml", "--duration", 0.2, "--in-process", "--resume", "--out", run)
-    assert "07" in [line["data"] for line in json_lines(kestrel("log", run).stdout) if "setting" in line.values()]
+    assert "07" in [
+        line["data"] for line in json_lines(kestrel("log", run).stdout) if "setting" in line.values()
+    ]
+
+
+@pytest.mark.known_failure("lost-last-message-bars-a-resume")
+def test_a_killed_run_whose_setting_has_rotted_resumes(kestrel, hold, tmp_path):
+    streams = stream("rate", "imu", 1), stream("setting", "imu", 100, ground=True)
+    vehicle = write_vehicle(tmp_path, ["c0"], ["imu"], *streams, head="hardware.disk_retention_s = 60")
+    scenario = write_scenario(tmp_path, 60, fault("send", 500, stream="setting", data=b"settings".hex()))
+    with hold(tmp_path / "original", 2, vehicle, scenario) as run:
+        await_hold(run)
+        copy(tmp_path / "original", killed := tmp_path / "killed")
+    segment = killed / "disks/node-00/00000000.klog"
+    assert b"settings" in segment.read_bytes()
+    segment.write_bytes(segment.read_bytes().replace(b"settings", b"rottings"))
+    words = "run", vehicle, "--duration", 0.2, "--in-process", "--resume", "--out", killed
+    status = kestrel(*words, status=None).returncode
+    with known_breach():
+        assert status == 1
