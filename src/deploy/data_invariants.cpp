@@ -27,7 +27,8 @@ const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
   const bool is_alone = event.kind == send_failed && event.unacknowledged && plan_.seats() == 1 &&
                         (taken || (!is_data && own.failed != print));
   if (event.kind == send_failed) own.failed = print;
-  if (event.kind != sent && !is_alone) return nullptr;
+  if (is_alone) own.sent.add(0);
+  if (event.kind != sent) return nullptr;
   if (taken && own.sent.has(print)) return "a repeat of any of a node's last 32 frames is void";
   own.sent.add(taken ? print : 0);
   return nullptr;

@@ -6,7 +6,7 @@
 
 **Cause.** A computer that is alone takes a frame that nobody acknowledges for sent. The invariant's window moved only on frames that were sent, so it still held frames from before.
 
-**Fix.** The invariant is unchanged, and *its window moves with each frame that the node takes for sent*. Those frames are now checked too. Counting only the data among them left 10 of the 200.
+**Fix.** The invariant is unchanged, and *its window moves with each frame that the node takes for sent*. Checking those frames too blamed a stock adapter, which tries a beat again before its abort comes, so they stay unchecked. Counting only the data among them left 10 of the 200.
 
 **Cost.** None.
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import xml.etree.ElementTree as xml
 
 import pytest
@@ -175,7 +176,8 @@ def test_programs_are_hashed_where_they_are_found(kestrel, root, binary, environ
 def test_shards_of_another_release_are_refused_by_name(kestrel, six, tmp_path):
     kestrel("campaign", six, "--proof", "--seeds", 1, "--out", tmp_path)
     ledger = tmp_path / "shard-1-of-1.jsonl"
-    ledger.write_text(ledger.read_text().replace('"vehicle_sha256"', '"older"'))
+    without_sums = re.sub(r',"sum":"\w+"', "", ledger.read_text())  # as earlier releases wrote it
+    ledger.write_text(without_sums.replace('"vehicle_sha256"', '"older"'))
     assert "from another release" in kestrel("merge", tmp_path, status=2).stderr
 
 

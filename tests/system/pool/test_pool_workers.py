@@ -195,7 +195,7 @@ def test_no_vehicle_is_blamed_for_what_a_stranger_does_to_its_files(make_pool, t
         (tmp_path / name).write_text("1")
     fleet = Fleet(pool, "--vehicles", 1, "--send", "gains", tick="open('gains').close()")
     fleet.await_roll(is_flying)
-    gains = next(machine.folder.glob("jobs/**/gains"))
+    gains = next(machine.folder.glob("jobs/*/files/**/gains"))
     job = next(machine.folder.glob("jobs/*/files")).parent
     words = {
         "deletes a file": ["rm", gains],

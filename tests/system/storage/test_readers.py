@@ -11,8 +11,9 @@ import tomllib
 import pytest
 
 HUGE = 20 * 10**9
-WITH_OTHER_LIBRARIES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
-every_release = pytest.mark.parametrize("release", [*WITH_OTHER_LIBRARIES, "0.8.0"])
+every_release = pytest.mark.parametrize(
+    "release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]
+)
 
 
 @pytest.fixture
@@ -59,7 +60,7 @@ def plausible_headers(size):
     return struct.pack("<4sI", b"KLOG", min(size // 2, 1 << 22)) * (size // 8)
 
 
-@pytest.mark.parametrize("release", WITH_OTHER_LIBRARIES)
+@every_release
 def test_the_version_is_past_the_released_one(kestrel, released):
     """The library is named by its first two numbers, and a program built for another crashes in it."""
     version = kestrel("--version").stdout.split()[1]
