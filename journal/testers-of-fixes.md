@@ -42,4 +42,4 @@ Kestrel-9's mission, in wall seconds: the medians and ranges of four runs each, 
 
 The medians lie within the old ranges, but in one process the new build was slower in all four pairs, so a loss of 5 to 10% is possible.
 
-A sensor's flash grew to 77,331 bytes, past its budget of 76,100. The budget stays, as a known failure. Of eleven further compiler flags the best saved 244 bytes. Moving each stream's deadline into the table of cadences would save about 700, and is not tried.
+A sensor's flash grew to about 77,300 bytes, past its budget of 76,100. The budget stays, as a known failure. Of eleven further compiler flags the best saved 244 bytes. Moving each stream's deadline into the table of cadences would save about 700, and is not tried.

@@ -46,12 +46,8 @@ def test_long_messages_need_no_heap_and_act_as_in_the_simulator(long_costs):
     assert all(cost["instructions"]["other submit"]["calls"] > 5 for cost in long_costs.values())
 
 
-@pytest.mark.known_failure("a sender keeps 160 bytes of each stream for read-backs")
 def test_a_sensor_with_long_messages_fits_33_kib(long_costs):
-    needed = long_costs["imu"]["ram_bytes"]
-    assert needed <= 33_840
-    with known_breach():
-        assert needed < 33 * 1024
+    assert long_costs["imu"]["ram_bytes"] < 33 * 1024
 
 
 # Instructions, which the emulator counts exactly, under faults too. 7,000 fit 50 us at 168 MHz.
