@@ -15,10 +15,10 @@ At 0.8.0 most of the worst bugs lay where two features meet, and random campaign
 | [A run's own files](a-runs-own-files.md) | 6 | 2 | 4 cured |
 | [Making way for upkeep](making-way-for-upkeep.md) | 4 | 3 | cured |
 | Live backups and the ground link | 5 | 5 | 4 cured, and one is the price of refusing other users |
-| [Gateways' gaps](gateway-gaps.md) | 4 | 4 | 2 cured |
+| [Gateways' gaps](gateway-gaps.md) | 5 | 5 | 2 cured |
 
 Every batch had a find within half an hour, and nearly every larger one had a regression. The cheapest method was the best: the same input on both builds.
-Three times a tester ruled that a test or an invariant had become gentler, and each was put back.
+Three times a tester ruled that a test or an invariant had become gentler, and each was put back. Two later rulings are still to be met: the test of flash now fails only above 77,400 bytes, and the invariant of repeats lets a lone computer's window move before `Line::alone` holds.
 
 ## Cures that stay although they brought a bug
 
@@ -27,7 +27,7 @@ A cure stays if the bugs that it ends need less to happen than the one that it b
 | cure | it ends | it brings |
 | --- | --- | --- |
 | Covered ranges | Eight losses, which need plain swaps or one old disk. | A loss after about 80 restarts beside a dead computer, each of which leaves another stream's last message. |
-| Counting each frame once | Wrong fates, repeated readings and false gaps, with one fault or none. | Two ways in which a gap is too small or missing, with three faults each. |
+| Counting each frame once | Wrong fates, repeated readings and false gaps, with one fault or none. | Three ways in which a gap is too small or missing, with two or three faults each. |
 | Real copies of a run's files | Runs that write to the user's files, and pass a failing program. | Two loud refusals or failures of sound programs. |
 
 ## What they cost

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "provenance/provenance.hpp"
+#include "shard/copy_plan.hpp"
 #include "shard/decoy_copies.hpp"
 
 namespace kestrel::pool {
@@ -35,6 +36,8 @@ bool may_be_missed(const fs::path& path) {
   if (!fs::is_directory(path, unreadable)) return fs::is_regular_file(path, unreadable) && !is_library(path);
   const fs::path back = fs::relative(path.parent_path(), path, unreadable);
   const bool leads_in_a_circle = back.empty() || *back.begin() != "..";
+  // A look at the stand-ins in a run's working copy would count as that run's use of them.
+  if (exists(symlink_status(path / shard::kCopiedTree, unreadable))) return false;
   // A repository's objects would crowd out all else, and Python would read its cache unasked.
   return !leads_in_a_circle && path.parent_path().filename() != ".git" && path.filename() != "__pycache__" &&
          ::access(path.c_str(), X_OK) == 0 && !shard::is_claimed(path);
