@@ -34,6 +34,16 @@ A limit is still taken over from a list. It is then only a number, which says wh
 | Nobody covers a range: all disks are of 0.8.0, or only one has an era's end. | Each claims the entries that it has there, which are copied as usual. When no list tells of unclaimed ones, all cover the rest. |
 | A manifest of 1,500 positions is 15 kB, and changes with each chunk. | It waits until as many other bytes are written, unless the disk is whole. It may name entries that are not synced yet, since opening checks each. |
 
+At first a claim went straight into the manifest, and [could replace an accepted message](bugs/durability/claimed-entry-replaces-a-last-message.md). These cures were weighed, and the last was built.
+
+| option | why it was or was not chosen |
+| --- | --- |
+| Only the first holder keeps its claim out of the manifest. | With f = 2 a second disk can be shelved with it. So chunks must mark a claim. |
+| Claims are copied as ordinary entries. | Disks of 0.8.0 have up to a log file of entries below their limit, and all would be sent. |
+| A claim holds only each stream's highest message. | A part of it may become safe while the rest is overruled, and that part needs its own last message. |
+| A claim ends only in a round of all computers. | Beside a dead one it would never end, and each restart would make it again, window by window. |
+| **A claim holds all that no safe message supersedes, and ends on f+1 disks.** | It changes no stored format, and no frame of a run in which every range is covered. |
+
 In a sparse chunk each entry tells how many positions it skips, in 1 bit or about 6 + log2. With an absolute position, as in other pages, a setting of 8 bytes would take about 130 bits in place of 88.
 
 ## Results

@@ -43,9 +43,13 @@ bool LastMessages::check_against(const RangeSet& held) {
 
 void LastMessages::drop_superseded(const Latest& later) {
   std::erase_if(kept_, [&](const auto& one) {
-    const std::optional<Position> next = later.of(one.second);
-    return next > one.first && safe_.contains(*next) && by_stream_.erase(one.second) != 0;
+    return is_superseded(one.second, one.first, later) && by_stream_.erase(one.second) != 0;
   });
+}
+
+bool LastMessages::is_superseded(StreamId stream, Position position, const Latest& later) const {
+  const std::optional<Position> next = later.of(stream);
+  return next > position && safe_.contains(*next);
 }
 
 std::optional<Range> LastMessages::shown_from(Position from, Position limit) const {

@@ -24,6 +24,7 @@ class LastMessages {
   // Lets go of each whose stream has a safe message in `later`.
   void drop_superseded(const Latest& later);
 
+  [[nodiscard]] bool is_superseded(StreamId stream, Position position, const Latest& later) const;
   [[nodiscard]] Manifest manifest() const;
   [[nodiscard]] std::size_t manifest_bytes() const;
   [[nodiscard]] const RangeSet& covered() const { return covered_; }

@@ -35,14 +35,16 @@ void Durability::on_holding(const record::Holding& holding, const Copies& copies
     dropped_to_ = std::max(dropped_to_, holding.end);
     note_losses(copies);
   } else if (holding.kind == dropped) {
-    note_void(holding, copies);
+    note_strays(holding, copies);
     judge_drop(holding, copies);
     forget_dropped(holding);
   }
+  if (strays_.by_holders().size() > 1) follow_strays(holding);
 }
 
 void Durability::on_replaced(NodeSet disks, const Copies& copies) {
   lost_.on_replaced(disks);
+  strays_.change_all([&](Holders& holders) { holders.real &= ~disks; });
   note_losses(copies);
 }
 
@@ -52,16 +54,38 @@ void Durability::note_losses(const Copies& copies) {
 }
 
 // A computer that is down may have synced more than it has told.
-void Durability::note_void(const record::Holding& dropped, const Copies& copies) {
+void Durability::note_strays(const record::Holding& dropped, const Copies& copies) {
   // A checkpoint of 0.8.0 has only the disks' limits.
   for (const auto& [node, disk] : disks_) dropped_to_ = std::max(dropped_to_, disk.limit);
   record::Position first = std::exchange(dropped_to_, std::max(dropped_to_, dropped.end));
-  if ((context_->vehicle.computers() & ~context_->situation.health().correct) != 0) return;
+  const NodeSet down = context_->vehicle.computers() & ~context_->situation.health().correct;
   for (; first < dropped.end; first = copies.end_of(first)) {
     const record::Position end = std::min(copies.end_of(first), dropped.end);
     const Holders& holders = copies.at(first);
-    if (!holders.accepted && holders.real == 0 && delivered_.next_held(first) < end) void_[first] = end;
+    if (holders.accepted || delivered_.next_held(first) >= end) continue;
+    strays_.change(first, end, [&](Holders& stray) {
+      stray = {.accepted = true, .real = holders.real | down, .listed = holders.listed};
+    });
   }
+}
+
+void Durability::follow_strays(const record::Holding& holding) {
+  using enum record::Holding::Kind;
+  const NodeSet node = only(holding.node);
+  if (holding.kind == synced || holding.kind == listed || holding.kind == unlisted) {
+    strays_.change(holding.first, holding.end, [&](Holders& stray) {
+      NodeSet& set = holding.kind == synced ? stray.real : stray.listed;
+      if (stray.accepted) set = holding.kind == unlisted ? set & ~node : set | node;
+    });
+  } else if (holding.kind == inventory) {
+    strays_.change_all([&](Holders& stray) { stray.real = (stray.real & ~node) | (stray.listed & node); });
+  }
+  if ((context_->vehicle.computers() & ~context_->situation.health().correct) != 0) return;
+  for (const auto& [stray, alike] : strays_.by_holders()) {
+    if (!stray.accepted || stray.real != 0) continue;
+    for (const record::Position first : alike.firsts) void_[first] = strays_.end_of(first);
+  }
+  strays_.change_all([](Holders& stray) { stray = stray.real == 0 ? Holders{} : stray; });
 }
 
 bool Durability::is_void(record::Position position) const {

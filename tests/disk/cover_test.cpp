@@ -13,6 +13,7 @@ using testing::ElementsAre;
 
 constexpr StreamId kBusy = 0;
 constexpr StreamId kSetting = 1;
+const Entry kLater = Entry::message(kSetting, Buffer(8, 9));
 
 // The setting is at position 1.
 class Cover : public testing::Test {
@@ -87,8 +88,7 @@ TEST_F(Cover, ALimitThatIsTakenOverStandsForNothing) {
   sync();
   reopen();
   EXPECT_FALSE(covers(2));
-  const Entry later = Entry::message(kSetting, Buffer(8, 9));
-  log->write_last({0, 501}, &later);
+  log->write_last({0, 501}, &kLater);
   log->write_last({501, 1000}, nullptr);
   EXPECT_FALSE(covers(500));
   sync();
@@ -126,11 +126,38 @@ TEST_F(Cover, AnEntryThatWasNeverSafeGivesWayToAnotherDisksWord) {
   EXPECT_TRUE(gives(1));
 }
 
+TEST_F(Cover, AClaimTakesNoPlaceAndLapsesAtARestart) {
+  const Position lone = add(kSetting, false);
+  log->retain_from(end = 1000);
+  log->claim({0, 1000});
+  log->write_claimed({500, 600}, &kLater);
+  fly(200);
+  for (const Position position : {Position{1}, lone, Position{599}}) EXPECT_TRUE(gives(position));
+  EXPECT_FALSE(covers(lone));
+  EXPECT_FALSE(covers(599));
+  reopen();
+  EXPECT_EQ(log->claimed_from(0, false), std::nullopt);
+  log->write_last({lone, 1000}, nullptr);
+  EXPECT_THAT(log->last_messages(), ElementsAre(1));
+}
+
+TEST_F(Cover, PartOfAClaimKeepsItsOwnLastMessage) {
+  const Position shared = add(kSetting, false);
+  const Position lone = add(kSetting, false);
+  log->retain_from(end = 1000);
+  log->claim({0, 1000});
+  log->end_claim({0, lone}, true);
+  log->write_last({lone, 1000}, nullptr);
+  fly(200);
+  EXPECT_THAT(log->last_messages(), ElementsAre(shared));
+}
+
 TEST_F(Cover, AnEntryThatWasNeverSafeCanBeClaimed) {
   const Position lone = add(kSetting, false);
   log->retain_from(end = 1000);
   fly(200);
   log->claim({0, 1000});
+  log->end_claim({0, 1000}, true);
   sync();
   EXPECT_FALSE(log->has_unclaimed());
   EXPECT_TRUE(gives(lone));

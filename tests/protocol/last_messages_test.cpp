@@ -184,6 +184,44 @@ TEST_F(LastMessagesBench, AreNotReplacedByAnOldDisksEntryInAHoleThatTheLimitHasP
   EXPECT_THAT(fetch_latest().positions, ElementsAre(mode, sample));
 }
 
+// The limit passes an era's end while its only holder is away.
+struct ClaimBench : LastMessagesBench {
+  ClaimBench() {
+    lone = order(kMode, 0b001);
+    run(20ms);
+    set_view(0b110);
+    begin_era();
+    const Position limit = order(Entry::view(0b1110));
+    for (const NodeId id : {1, 2}) node(id).store->retain_from(limit);
+    run(100ms);
+  }
+
+  Position lone = 0;
+};
+
+TEST_F(ClaimBench, WinsOnceEnoughDisksHaveIt) {
+  set_view(kComputers);
+  run(200ms);
+  for (const NodeId id : {0, 1, 2}) EXPECT_THAT(kept_by(id), ElementsAre(sample, lone));
+  EXPECT_EQ(fetch_latest().provisional, std::nullopt);
+}
+
+TEST_F(ClaimBench, ReplacesNothingOnceItsPlaceHasBeenCoveredWithoutIt) {
+  misses = [](NodeId id, const Page& page) { return id != 0 && page.query == Query::refill; };
+  set_view(kComputers);
+  run(200ms);
+  ASSERT_GT(chunks_with(lone), 0);
+  const auto shelf = media.at(0);
+  misses = [](NodeId /*id*/, const Page& /*page*/) { return false; };
+  replace(0);
+  run(500ms);
+  EXPECT_EQ(fetch_latest().provisional, std::nullopt);
+  media.at(0) = shelf;
+  restart(0);
+  run(500ms);
+  for (const NodeId id : {0, 1, 2}) EXPECT_THAT(kept_by(id), ElementsAre(mode, sample));
+}
+
 // As firmware's may be: it has a limit and last messages, and no manifest.
 class PlainStore final : public Store {
  public:

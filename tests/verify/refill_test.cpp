@@ -90,6 +90,15 @@ class LastMessage : public testing::Test, protected Story {
     log.erase(log.begin(), log.find(retained_from = limit));
     wait(1ms);
   }
+  void ask(Position given) {
+    hold(kSun, Held::latest_asked);
+    for (const auto& [stream, position] : {std::pair(kAngle, given), {kRate, next - 1}}) {
+      hold(kSun, Held::latest_given, position, position + 1);
+      holdings.back().sum.plain = stream;
+    }
+    hold(kSun, Held::latest_done);
+    wait(1ms);
+  }
 
   Position last = 0;
 };
@@ -118,17 +127,26 @@ TEST_F(LastMessage, IsNotReplacedByAnEntryThatNoDiskHadWhenTheLimitPassedIt) {
     hold(node, Held::inventory);
   }
   pass_it();
-  const auto ask = [&](Position given) {
-    hold(kSun, Held::latest_asked);
-    for (const auto& [stream, position] : {std::pair(kAngle, given), {kRate, next - 1}}) {
-      hold(kSun, Held::latest_given, position, position + 1);
-      holdings.back().sum.plain = stream;
-    }
-    hold(kSun, Held::latest_done);
-    wait(1ms);
-  };
   ask(last);
   EXPECT_THAT(breaches(), IsEmpty());
+  ask(lone);
+  EXPECT_THAT(breaches(), ElementsAre("durability/latest-stale"));
+}
+
+TEST_F(LastMessage, IsNotReplacedByAnEntryWhoseOnlyDiskHasSinceBeenReplaced) {
+  const Position lone = order(submit(kAngle));
+  wait(2ms);
+  power_cycle();
+  log.erase(lone);
+  for (const NodeId node : {kFcA, kFcB, kFcC}) {
+    hold(node, Held::listed, 0, node == kFcA ? lone + 1 : lone);
+    hold(node, Held::inventory);
+  }
+  pass_it();
+  ask(lone);
+  EXPECT_THAT(breaches(), IsEmpty());
+  hold(kFcA, Held::unlisted, 0, lone + 1);
+  replace(kFcA);
   ask(lone);
   EXPECT_THAT(breaches(), ElementsAre("durability/latest-stale"));
 }

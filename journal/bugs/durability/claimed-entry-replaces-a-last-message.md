@@ -1,11 +1,15 @@
-# A claimed entry replaces a last message (open)
+# A claimed entry replaces a last message
 
 **Found by** a model tester of [covered ranges](../../covered-ranges.md). 0.8.0 fails it too.
 
-**How it shows.** An unaccepted message is on one disk. That returns for a moment while the others cannot copy it, is shelved for a new one, and is put back later. `fetch_latest` then gives two final answers, and after two swaps the accepted message is on no disk. Every part exits 0.
+**How it showed.** An unaccepted message was on one disk. That returned for a moment while the others could not copy it, was shelved for a new one, and was put back later. `fetch_latest` then gave two final answers, and after two swaps the accepted message was on no disk. Every part exited 0.
 
-**Cause,** by reading. `DiskLog::claim` puts an entry that only this disk has into the manifest, and drops its predecessor. A covered range is never asked for again. The checker's `note_void` gives up while a computer is down.
+**Cause.** `DiskLog::claim` put an entry that only this disk had into the manifest, and dropped its predecessor. A covered range is never asked for again.
+The checker asked only once, as the limit passed an unaccepted entry, whether any disk had it, and not at all while a computer was down.
 
-**What is left.** Keep a claim out of the manifest, and keep its predecessor, until a round shows the entry on f+1 disks.
+**Fix.** The invariant is that *only a message that f+1 disks have synced takes an earlier one's place*. A claim is now kept apart from the manifest, in memory. Chunks and lists mark it, so that the disks which copy it only claim it too.
+A round ends it: the range is covered if f+1 disks have synced it, and lacked again if any disk covers it. The checker follows each unaccepted entry below the limit until no disk has it.
 
-**Test.** `test_a_shelved_disks_claim_replaces_no_accepted_last_message`, a known failure.
+**Left, by reading.** A disk covers an empty stretch in one step, where a closing takes two. So suppose that it alone syncs that, and is then away while a shelved disk returns with an entry there and gives it to a third. The two would win, and the first would differ from them.
+
+**Tests.** `test_a_shelved_disks_claim_replaces_no_accepted_last_message`, `ClaimBench.*`, `Cover.AClaimTakesNoPlaceAndLapsesAtARestart` and `Cover.PartOfAClaimKeepsItsOwnLastMessage`.

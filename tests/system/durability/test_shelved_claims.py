@@ -2,13 +2,10 @@
 
 import shutil
 
-import pytest
-from known import known_breach
 from runs import json_lines
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
-@pytest.mark.known_failure("claimed-entry-replaces-a-last-message")
 def test_a_shelved_disks_claim_replaces_no_accepted_last_message(kestrel, tmp_path):
     streams = stream("camera", "unit", 1, "slow", bytes=256), stream(
         "setting", "unit", 100, "slow", ground=True
@@ -20,7 +17,7 @@ def test_a_shelved_disks_claim_replaces_no_accepted_last_message(kestrel, tmp_pa
 
     def fly(duration_s, *faults):
         words = vehicle, write_scenario(tmp_path, duration_s, *faults), *["--resume"] * run.exists()
-        assert kestrel("run", *words, "--in-process", "--out", run, status=None).returncode != 2
+        assert kestrel("run", *words, "--in-process", "--out", run, status=None).returncode == 0
 
     def settings():
         return [line["data"] for line in json_lines(kestrel("log", run).stdout) if "setting" in line.values()]
@@ -41,5 +38,4 @@ def test_a_shelved_disks_claim_replaces_no_accepted_last_message(kestrel, tmp_pa
         3,
         *(crash(node, at_ms, restart_after_ms=5, disk="empty") for node, at_ms in [("b", 200), ("c", 1600)]),
     )
-    with known_breach():
-        assert accepted in settings()
+    assert settings() == [accepted]
