@@ -6,7 +6,7 @@ About 8 in 100 aimed probes did so in the three excused ways, and 1 in 10,000 in
 **Invariant.** A message takes a position only when a second frame from its sender, which holds only its hash, is in the log. So no single misread frame is delivered, barring a collision.
 
 A model's study built both rules below. Another model reviewed the first, and decided where it applies.
-**Neither is in the product yet.** The first is [a patch](../experiments/consent/README.md), which says what is left to do.
+The first is in the product.
 
 ## Options
 
@@ -49,3 +49,10 @@ On CAN FD at 4 Mbit/s the study proved Kestrel-9 with consents, at 81% of the bu
 
 - **"An unprovable chain can keep a test's vehicle on the veto."** A chain needs two streams. A key in the file does it instead.
 - **"A new field in a stream's plan changes nothing elsewhere."** It changed every fingerprint, so every hash on the wire, and one probe of the veto then met a known hole. The print now leaves it out.
+- **"Whether a stream consents belongs in its plan."** That cost every sensor 700 bytes of flash, and a computer's longest submit 90 instructions, on vehicles that never use it. As one constant of the whole plan, the compiler drops whichever rule the vehicle lacks.
+
+## Longer vouches
+
+A plan with consent first tries vouches of seven bytes, by the same test of room. That is 48 bits of hash for 32, and about 18 bit times a vouch.
+Eight bytes lost: a node without a log watches for any plan's vouches by their size, and every part of a page has eight.
+At 125 kbit/s they made seven computers miss the 200 ms of a rejoin at 4 of 20 instants of a crash, for 1. No proof covers that time, so buses under 500 kbit/s keep five bytes.

@@ -22,6 +22,7 @@ class WrongBytes {
 
  private:
   double error_rate_;
+  std::string_view rule_;  // by which a sender has its say: "consent", "veto" or "none"
   // Deliveries in an hour.
   double most_ = 0;   // if whatever garbles a frame also stops its veto
   double least_ = 0;  // if the second fault comes by chance

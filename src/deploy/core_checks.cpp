@@ -23,10 +23,12 @@ bool has_expected_count(const core::Plan& plan, StreamId id, int count, const Mi
   return part && count == (part->count + (own ? 0 : 1)) % core::kCounts;
 }
 
-bool check_bytes_fit(const core::Plan& plan, StreamId id, std::uint64_t word) {
+bool check_bytes_fit(const core::Plan& plan, StreamId id, const core::Part& part) {
   const core::StreamPlan& stream = plan.streams[id];
   if (stream.check_size == 0) return true;
-  const auto bytes = std::bit_cast<can::Bytes>(word);
+  // Only a consent is checked. Unless the count tells which frame that is, all are taken to fail.
+  if (plan.consents()) return core::kCounts % stream.parts == 0 && (part.count + 1) % stream.parts != 0;
+  const auto bytes = std::bit_cast<can::Bytes>(part.word);
   return stream.parts == 1 &&
          core::BitReader(ByteSpan(bytes).subspan(stream.bytes)).get(8 * stream.check_size) ==
              check_of(plan, id, ByteSpan(bytes).first(stream.bytes));
@@ -44,7 +46,7 @@ bool passes_checks(const core::Plan& plan, const Misreading& misreading) {
   if (read.stream == core::kNoStream) return false;
   const auto contents = part_in(plan.streams[read.stream], misreading.read);
   return contents && has_expected_count(plan, read.stream, contents->count, misreading) &&
-         check_bytes_fit(plan, read.stream, contents->word);
+         check_bytes_fit(plan, read.stream, *contents);
 }
 
 }  // namespace kestrel::deploy

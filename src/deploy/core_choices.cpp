@@ -1,5 +1,7 @@
 // What a plan spends the bus's time on, and what it gives up to save some: see journal/strained-plans.md.
 #include "deploy/core_layout.hpp"
+#include "deploy/proved_room.hpp"
+#include "deploy/stock_timing.hpp"
 
 namespace kestrel::deploy {
 namespace {
@@ -9,9 +11,13 @@ using vehicle::Stream;
 using vehicle::Vehicle;
 
 constexpr double kRoomyInABurst = 0.85;  // of a deadline: the rest is for lost frames and life-signs
-// Above these, wide frames cost proofs and much of a refill's time.
+// Above these, wide frames or consents cost proofs and much of a refill's time.
 constexpr double kRoomyIfWide = 0.45;
 constexpr double kRoomyInAWideBurst = 0.7;
+// Above this, consents cost stock vehicles members: see journal/consent.md.
+constexpr double kRoomyIfStock = 0.35;
+// No proof covers a rejoin, whose time does not grow with the bit time.
+constexpr int kFastEnoughForLongVouches = 500'000;
 // From this load on, musters are worth having even without strain.
 constexpr double kBusy = 0.7;
 
@@ -48,7 +54,7 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     choices.checks = has_room_for(vehicle, Checks::wide)    ? Checks::wide
                      : has_room_for(vehicle, Checks::bytes) ? Checks::bytes
                                                             : Checks::free;
-    return choices;
+    return add_safeguards(vehicle, choices);
   }
   if (choices.musters) strain = strain_with(choices);
   for (const auto& [choice, above] : kSavings) {
@@ -98,6 +104,22 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
     choices.thin_reserve = strain_with(choices) < kHopeless;
   }
   return choices;
+}
+
+// The dearest that fit, and cost no proof. Hardly any plan for stock adapters is proved, so there the
+// adapters' time must show the room.
+Choices CoreLayout::add_safeguards(const Vehicle& vehicle, Choices otherwise) {
+  if (!vehicle.may_consent || vehicle.application_load() >= kRoomyIfWide) return otherwise;
+  for (const Choices tried : {Choices{Checks::consent, true}, Choices{Checks::consent}}) {
+    // FD vouches are longer still.
+    if (tried.long_vouches && (vehicle.framing.fd() || vehicle.bitrate < kFastEnoughForLongVouches)) continue;
+    const CoreLayout dearer(vehicle, tried);
+    const bool fits = vehicle.hardware.is_stock()
+                          ? dearer.demand() < kRoomyIfStock && adapters_have_room(vehicle, dearer.plan_)
+                          : dearer.demand() < kRoomyIfWide && is_proved(vehicle, dearer);
+    if (fits && keeps_every_proof(vehicle, CoreLayout(vehicle, otherwise), dearer)) return tried;
+  }
+  return otherwise;
 }
 
 // On average, and within each deadline for a blocking frame, all that may be released together, and a round.

@@ -50,8 +50,8 @@ bool CoreLayout::gains_by_musters(const vehicle::Vehicle& vehicle, Choices choic
   const Plan& plan = with.plan_;
   const Timing& t = plan.timing;
   // Software answers a frame during its muster. Should that be cut short, it has the first vouch of a beat.
-  const bool is_quick = plan.majority() > 1 &&
-                        t.reaction < std::min(plan.musters.length, least_vouch_bits(plan.framing) * t.bit);
+  const bool is_quick =
+      plan.majority() > 1 && t.reaction < std::min(plan.musters.length, least_vouch_bits(plan) * t.bit);
   const bool in_one_window = vehicle.bound.window >= kCallBeats * t.beat;
   return plan.musters.nodes != 0 && is_quick && in_one_window &&
          (choices.long_musters || fits_in_a_beat(vehicle, plan)) && with.demand() + kLeastGain <= demand() &&

@@ -1,5 +1,7 @@
 #include "deploy/stock_timing.hpp"
 
+#include "deploy/core_layout.hpp"
+
 #include "can/frame.hpp"
 #include "protocol/core/codec/data.hpp"
 #include "vehicle/revision.hpp"
@@ -26,6 +28,26 @@ double adapter_load(const vehicle::Vehicle& vehicle, NodeId node) {
               stream.period;
   }
   return load;
+}
+
+bool adapters_have_room(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan) {
+  constexpr double kMostLoad = 0.3;
+  constexpr int kUnitsToConfirm = 20;  // the wait for a beat, its vouches, and a few lost frames
+  const auto fits = [&](const vehicle::MessageClass& one) {
+    std::vector<double> load(vehicle.nodes.size());
+    std::vector<Nanos> backlog(vehicle.nodes.size());
+    for (std::size_t id = 0; const vehicle::Stream& stream : vehicle.streams) {
+      const protocol::core::StreamPlan& s = plan.streams[id++];
+      if (stream.retired || s.deadline > one.deadline) continue;
+      const Nanos release = stream.burst * s.parts * round_trip(vehicle);
+      load[s.sender] += Seconds(release) / gap_of(stream);
+      backlog[s.sender] += releases_in(stream, one.deadline) * release;
+    }
+    const Nanos most = std::ranges::max(backlog);
+    return std::ranges::max(load) < kMostLoad &&
+           (most == Nanos{0} || most + kUnitsToConfirm * timeout_unit(vehicle) <= one.deadline);
+  };
+  return std::ranges::all_of(vehicle.classes, fits);
 }
 
 void seat_idlest_first(const vehicle::Vehicle& vehicle, std::vector<NodeId>& computers) {

@@ -58,8 +58,8 @@ const Attempt* last_frame_of(const verify::TimedMessage& message, int parts,
   return nullptr;
 }
 
-std::vector<std::string> explain_message(const vehicle::Vehicle& vehicle, const Moment& moment,
-                                         const verify::TimedMessage& message,
+std::vector<std::string> explain_message(const vehicle::Vehicle& vehicle, std::string_view protocol,
+                                         const Moment& moment, const verify::TimedMessage& message,
                                          std::span<const Attempt> attempts) {
   const vehicle::Stream& stream = vehicle.streams[message.stream];
   const Nanos delivered = message.submitted + message.latency;
@@ -72,7 +72,7 @@ std::vector<std::string> explain_message(const vehicle::Vehicle& vehicle, const 
   lines.insert(lines.end(), moment.story.begin(), moment.story.end());
   if (since > message.submitted)
     lines.push_back(fmt::format("Only its last {} are shown and counted.", span_text(delivered - since)));
-  const int parts = deploy::frames_of(vehicle, stream);
+  const int parts = deploy::frames_of(vehicle, message.stream, protocol);
   if (const Attempt* sent = last_frame_of(message, parts, attempts);
       sent != nullptr && moment.undelivered.empty()) {
     lines.push_back(fmt::format("It waited {} until {} got through on bus {:c}{}. Ahead of it: {}.",
@@ -112,11 +112,12 @@ std::vector<std::string> faults_between(const vehicle::Vehicle& vehicle,
 
 }  // namespace
 
-std::vector<std::string> explain(const vehicle::Vehicle& vehicle, const Moment& moment,
-                                 std::span<const Attempt> attempts, std::span<const record::Fault> faults) {
+std::vector<std::string> explain(const vehicle::Vehicle& vehicle, std::string_view protocol,
+                                 const Moment& moment, std::span<const Attempt> attempts,
+                                 std::span<const record::Fault> faults) {
   const std::optional<verify::TimedMessage>& message = moment.message;
   std::vector<std::string> lines =
-      message ? explain_message(vehicle, moment, *message, attempts) : moment.story;
+      message ? explain_message(vehicle, protocol, moment, *message, attempts) : moment.story;
   if (lines.empty()) return lines;
   const std::vector<std::string> then =
       message ? faults_between(vehicle, faults, message->submitted, message->submitted + message->latency)

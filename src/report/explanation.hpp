@@ -7,8 +7,8 @@ namespace kestrel::report {
 
 // `attempts` are those of the moment. The first line is a heading. Empty for a moment with nothing to
 // explain.
-std::vector<std::string> explain(const vehicle::Vehicle& vehicle, const Moment& moment,
-                                 std::span<const record::Attempt> attempts,
+std::vector<std::string> explain(const vehicle::Vehicle& vehicle, std::string_view protocol,
+                                 const Moment& moment, std::span<const record::Attempt> attempts,
                                  std::span<const record::Fault> faults);
 
 }  // namespace kestrel::report

@@ -244,7 +244,7 @@ Json detail_of(const CheckedRun& run, const Wishes& wishes, std::size_t runs) {
         Json{{"title", moment.title},
              {"at", micros(moment.at)},
              {"mark", moment.mark},
-             {"why", explain(info.vehicle, moment, wire.attempts(index), incidents.faults)},
+             {"why", explain(info.vehicle, info.protocol, moment, wire.attempts(index), incidents.faults)},
              {"from", micros(moment.from)},
              {"to", micros(moment.to)},
              {"frames", wire.frames(index++)}});

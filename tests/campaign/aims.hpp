@@ -10,6 +10,9 @@
 
 namespace kestrel::campaign {
 
+// The breaches that no misreading may cause.
+inline constexpr const char* kWrongOrLost = "^(agreement|durability)/|late-flag|refused-delivered";
+
 inline int setting(const char* name, int otherwise) {
   const char* number = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   return number != nullptr ? std::stoi(number) : otherwise;
@@ -29,6 +32,7 @@ inline sim::Job draw_job(std::string name, vehicle::Random& random) {
   job.vehicle = generate_vehicle(recipe, std::move(name), random);
   if (stock) fit_to_stock_adapters(job.vehicle);
   if (!stock && recipe.nodes <= 8 && random.chance(0.3)) job.vehicle.bound.removal /= random.between(2, 4);
+  job.vehicle.may_consent = false;
   job.scenario.seed = random.below(1000);
   job.scenario.duration = (stock ? 150'000 : 50'000) * job.vehicle.bit_time();
   job.scenario.payload = random.chance(0.2) ? vehicle::Payload::zeros : vehicle::Payload::random;
@@ -42,16 +46,19 @@ struct Target {
 };
 
 // A frame that passes the same checks, with other bytes or another claim.
-inline can::AnyFrame varied(const protocol::core::StreamPlan& stream, can::AnyFrame frame,
+inline can::AnyFrame varied(const protocol::core::Plan& plan, StreamId id, can::AnyFrame frame,
                             vehicle::Random& random) {
   namespace core = protocol::core;
+  const core::StreamPlan& stream = plan.streams[id];
   const can::Frame head =
       stream.fd() ? core::folded(frame.view().head(), frame.data.data()) : frame.view().head();
   core::Part part;
   while (part.count < core::kCounts && !read_part(stream, head, part)) ++part.count;
   if (part.is_long && random.chance(0.3)) {
     part.stamp = static_cast<std::uint16_t>(random.below(1U << core::stamp_bits(stream)));
-  } else if (stream.check_size == 0 && !stream.fd()) {
+  } else if (plan.consents() && random.chance(0.4)) {
+    return frame;  // perhaps a true consent, at the wrong time
+  } else if ((stream.check_size == 0 || plan.consents()) && !stream.fd()) {
     part.word = core::low_bits(random.next(), 8 * stream.part_size);
   }
   const can::Frame other = part.is_long ? long_frame(stream, part) : short_frame(stream, part);
@@ -96,7 +103,7 @@ class Aims {
             ? *next.find(sent.stream)
             : *std::next(next.begin(), random.between(0, static_cast<int>(next.size()) - 1));
     for (int tries = 0; tries < 30; ++tries) {
-      const can::AnyFrame read = varied(layout_.plan().streams[id], frame, random);
+      const can::AnyFrame read = varied(layout_.plan(), id, frame, random);
       if (auto flips = flips_between(sent.view(), read); flips && !flips->empty())
         return Target{sent, *flips, layout_.plan().streams[id].sender};
     }

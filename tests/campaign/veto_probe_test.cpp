@@ -21,7 +21,8 @@ enum class Rig : std::uint8_t { kestrel_9, six_nodes, usual, one_mailbox, slow_s
 constexpr auto kRigNames = std::to_array<const char*>(
     {"Kestrel9", "SixNodes", "Usual", "OneMailbox", "SlowSoftware", "Stock", "Fd"});
 
-sim::Job job_on(Rig rig, int seed, Random& random) {
+// A drawn vehicle has that share of its usual load.
+sim::Job job_on(Rig rig, int seed, Random& random, double share = 1) {
   sim::Job job;
   if (rig <= Rig::six_nodes) {
     job = job_of(rig == Rig::kestrel_9 ? "kestrel-9" : "six-nodes", "campaign/one_bus.toml");
@@ -37,6 +38,7 @@ sim::Job job_on(Rig rig, int seed, Random& random) {
                                                   : std::array{5us, 20us, 20us, 20us, 40us});
       recipe.hardware.reaction_spread = random.chance(0.3) ? recipe.hardware.reaction / 2 : 0us;
     }
+    recipe.load *= share;
     job.vehicle = generate_vehicle(recipe, std::to_string(seed), random);
     if (rig == Rig::stock) fit_to_stock_adapters(job.vehicle);
   }
@@ -325,7 +327,8 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
   for (int seed = first, disputes = 0; disputes < wanted && seed < first + wanted; ++seed) {
     Random random(seed);
     Random for_early(-seed);
-    const sim::Job clean = job_on(GetParam(), seed, random);
+    sim::Job clean = job_on(GetParam(), seed, random);
+    clean.vehicle.may_consent = false;
     const Aims aims(clean, 3000 * clean.vehicle.bit_time());
     for (int tries = 0, here = 0; tries < 60 && here < kDisputesOnAVehicle; ++tries) {
       const std::optional<Dispute> dispute = draw_dispute(clean, aims, random);
@@ -370,6 +373,72 @@ TEST_P(VetoProbe, NoSecondFaultGetsAMisreadingPastAnObjectionAndALivingSender) {
 INSTANTIATE_TEST_SUITE_P(, VetoProbe,
                          testing::Values(Rig::kestrel_9, Rig::six_nodes, Rig::usual, Rig::one_mailbox,
                                          Rig::slow_software, Rig::stock, Rig::fd),
+                         [](const auto& rig) { return kRigNames[static_cast<int>(rig.param)]; });
+
+// Of each kind in turn: none, then one, then one and another that is drawn. They begin within two beats.
+sim::Job with_further_faults(Dispute dispute, std::size_t turn, const protocol::core::Timing& timing,
+                             Random& random) {
+  sim::Job job = dispute.job;
+  const std::size_t kinds = kSecondNames.size();
+  for (std::size_t added = 0; added * kinds < turn; ++added) {
+    dispute.vetoed_at =
+        dispute.sent.end + random.pick(std::array{timing.frame, timing.lull, 2 * timing.beat});
+    const auto second = static_cast<Second>(added == 0 ? turn % kinds : random.below(kinds));
+    if (const auto fault = draw_fault(second, Stage::vetoes, dispute, random)) {
+      job.scenario.faults.push_back(*fault);
+      job.scenario.duration += fault->length.value_or(0ns);
+    }
+  }
+  return job;
+}
+
+// Where every message has its sender's consent, nothing is excused.
+class ConsentProbe : public testing::TestWithParam<Rig> {};
+
+TEST_P(ConsentProbe, NoFaultsGetOneMisreadFrameDelivered) {
+  constexpr int kMisreadingsOnAVehicle = 4;
+  const char* rig = kRigNames[static_cast<int>(GetParam())];
+  const int wanted = setting("KESTREL_PROBES", 20);
+  const int first = setting("KESTREL_FIRST_PROBE", 1);
+  int misreadings = 0;
+  int probes = 0;
+  for (int seed = first; misreadings < wanted && seed < first + 20 * wanted; ++seed) {
+    Random random(seed);
+    const sim::Job clean = job_on(GetParam(), seed, random, GetParam() == Rig::stock ? 0.2 : 0.4);
+    const deploy::CoreLayout layout(clean.vehicle);
+    if (!layout.plan().consents()) continue;
+    const protocol::core::Timing& timing = layout.plan().timing;
+    const Aims aims(clean, 3000 * timing.bit);
+    for (int tries = 0, here = 0; tries < 60 && here < kMisreadingsOnAVehicle; ++tries) {
+      const std::optional<Target> aim = aims.draw(random);
+      if (!aim) continue;
+      Dispute dispute{clean, aim->sent};
+      dispute.job.scenario.duration = aim->sent.start + 10 * timing.beat;
+      dispute.readers = draw_misreaders(clean.vehicle, aim->sent.senders, random) & ~aim->sent.senders;
+      dispute.witnesses = aim->sent.senders | only(aim->taken_for);
+      dispute.objects_at = dispute.objected_at = aim->sent.end;
+      flip_both(dispute.job, aim->sent.start, aim->flips, dispute.readers);
+      // Otherwise the flips have not made the logs differ.
+      if (const Played alone(dispute.job); alone.misled == 0 || alone.verdict.tally.exclusions == 0) continue;
+      ++here;
+      ++misreadings;
+      for (std::size_t turn = 0; turn <= 2 * kSecondNames.size(); ++turn, ++probes) {
+        const sim::Job job = with_further_faults(dispute, turn, timing, random);
+        for (const std::string& breach : breaches(Played(job).verdict)) {
+          if (!testing::Value(breach, testing::ContainsRegex(kWrongOrLost))) continue;
+          const std::string name = fmt::format("{}-consent-{}-{}-{}", rig, seed, here, turn);
+          ADD_FAILURE() << name << ": " << breach;
+          keep(job, name);
+        }
+      }
+    }
+  }
+  fmt::print("{}: {} misreadings in {} probes\n", rig, misreadings, probes);
+  EXPECT_GE(misreadings, wanted);
+}
+
+// No plan is proved with one mailbox.
+INSTANTIATE_TEST_SUITE_P(, ConsentProbe, testing::Values(Rig::usual, Rig::slow_software, Rig::stock, Rig::fd),
                          [](const auto& rig) { return kRigNames[static_cast<int>(rig.param)]; });
 
 // It starts once every node has heard the objection, and has no guardian.

@@ -69,8 +69,7 @@ json aim(const sim::Job& job, const json& wish) {
   vehicle::Random random(wish.at("draw").get<std::uint64_t>());
   for (int forgeries = 0, rehearsals = 0; forgeries < kMostForgeries && rehearsals < kMostRehearsals;
        ++forgeries) {
-    const can::AnyFrame read =
-        varied(layout.plan().streams[next->stream], can::AnyFrame(next->view()), random);
+    const can::AnyFrame read = varied(layout.plan(), next->stream, can::AnyFrame(next->view()), random);
     const auto flips = flips_between(sent->view(), read);
     // Another claim alone leaves the bytes right.
     if (!flips || read.data == can::AnyFrame(next->view()).data) continue;

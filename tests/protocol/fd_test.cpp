@@ -24,6 +24,7 @@ class OneStream {
 
   OneStream(int bytes, int max_frame_bytes)
       : layout_(vehicle::parse_vehicle(fmt::format(R"(
+          consent = false
           data_bitrate = 4_000_000
           max_frame_bytes = {}
           bound = {{crashes = 0}}
@@ -37,7 +38,7 @@ class OneStream {
   void begin() {
     machine.begin(1, {});
     for (const can::Frame& frame :
-         {machine.request_to_join(0, 1), vouch_form(plan.framing).frame(plan.id(Kind::beat), {}, 0)})
+         {machine.request_to_join(0, 1), vouch_form(plan).frame(plan.id(Kind::beat), {}, 0)})
       machine.take(decode(plan, frame), frame);
   }
   [[nodiscard]] Sent frame(Part part, ByteSpan bytes) const {
@@ -183,7 +184,7 @@ TEST(Fd, NoClassicFrameIsTakenForData) {
 }
 
 TEST(Fd, AVouchHas56BitsOfHash) {
-  const Sealed form = vouch_form(vehicle::default_framing(2));
+  const Sealed form = vouch_form(Plan{.framing = vehicle::default_framing(2)});
   EXPECT_EQ(8 * form.size - form.value_bits, 56);
 }
 

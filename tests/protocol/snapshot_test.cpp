@@ -34,7 +34,7 @@ struct Group {
     machine.begin(1, frame_of(1));
     for (NodeId node = 0; node < plan.nodes; ++node) take(machine.request_to_join(node, 7));
     for (Seat seat = 0; seat < plan.majority(); ++seat)
-      take(frame_of(plan.id(Kind::beat, seat * kBeatCounts), vouch_form(plan.framing).size, 0));
+      take(frame_of(plan.id(Kind::beat, seat * kBeatCounts), vouch_form(plan).size, 0));
   }
   void take(const can::Frame& frame) { ASSERT_TRUE(machine.take(decode(plan, frame), frame).taken); }
   void send(StreamId id, int frames, Nanos at) {

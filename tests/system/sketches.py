@@ -38,3 +38,10 @@ def fault(kind, at_ms, **more):
 
 def crash(node, at_ms, **more):
     return fault("crash", at_ms, node=node, **more)
+
+
+def with_consent(vehicle, folder):
+    """A copy of a light vehicle that is kept on the veto, without that key."""
+    copy = folder / "consenting.toml"
+    copy.write_text(vehicle.read_text().replace("consent = false", ""))
+    return copy

@@ -9,10 +9,10 @@ computers one collision is a majority. A node meets a few such vouches for each 
 
 | vouch | hash | Kestrel-9's load | `analyze --proof` |
 | --- | --- | --- | --- |
-| 5 bytes, as now | 32 bits | 84.7% | proved |
+| 5 bytes, as it has | 32 bits | 84.7% | proved |
 | 6 | 40 | 85.7% | bulk 200.4 of 200 ms |
 | 7 | 48 | 86.7% | control 11.7 of 10 ms |
 
-**Left as it is.** One more byte costs Kestrel-9 its proof, and the terms and prints of a carry would still have 31 or 32 bits.
+**Partly fixed.** A plan with [consent](../../consent.md) has vouches of seven bytes if it keeps every proof with them: `test_a_vouch_has_more_hash_where_there_is_room`. One more byte costs Kestrel-9 its proof, and the terms and prints of a carry would still have 31 or 32 bits.
 
 **Test.** `Chain.StillConfirmsAnotherLogWhoseHashCollides`, an expected failure, finds a collision by trying logs until two have the same vouch.

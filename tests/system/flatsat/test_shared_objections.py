@@ -7,7 +7,7 @@ def test_an_objection_that_every_running_node_sends_does_not_stop_the_group(
     kestrel, simulate, history_of, tmp_path
 ):
     streams = [stream(f"{node}.state", node, 10, "slow", offset_ms=0) for node in "bc"]
-    head = "hardware = {adapter = 'stock', reaction_us = 1000}"
+    head = "consent = false\nhardware = {adapter = 'stock', reaction_us = 1000}"
     vehicle = write_vehicle(tmp_path, "abc", [], *streams, head=head)
 
     def objections_of_both(cut):

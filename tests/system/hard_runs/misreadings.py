@@ -23,7 +23,7 @@ def second_fault(aim, frames, draw):
     return aim["then"] | {"at_ms": round(at_ns / 1e6 - ONE_NS, 6)} if at_ns > frames[0]["end_ns"] else None
 
 
-def aimed_scenario(binary, name, draw, scratch):
+def aimed_scenario(binary, vehicle, name, draw, scratch):
     """None, if a rehearsal of that draw finds nothing to aim at."""
     aim = AIMS[name]
     scenario = {
@@ -33,9 +33,7 @@ def aimed_scenario(binary, name, draw, scratch):
     }
     scratch.write_text(to_toml(scenario))
     wish = json.dumps(aim["misread"] | {"draw": draw})
-    found = json.loads(
-        subprocess.check_output([binary.with_name("aim_misreading"), FOLDER / f"{name}.toml", scratch, wish])
-    )
+    found = json.loads(subprocess.check_output([binary.with_name("aim_misreading"), vehicle, scratch, wish]))
     if found is None:
         return None
     at_ms = round(found["frames"][0]["start_ns"] / 1e6 - ONE_NS, 6)
@@ -46,10 +44,10 @@ def aimed_scenario(binary, name, draw, scratch):
     return scenario if None not in scenario["fault"] else None
 
 
-def aimed_scenarios(binary, name, scratch):
+def aimed_scenarios(binary, vehicle, name, scratch):
     found = 0
     for draw in range(MOST_DRAWS):
-        if scenario := aimed_scenario(binary, name, draw, scratch):
+        if scenario := aimed_scenario(binary, vehicle, name, draw, scratch):
             yield scenario
             if (found := found + 1) == TRIES:
                 return

@@ -8,6 +8,7 @@ from breaches import failures_in, over_tries
 from cases import to_toml
 from known import known_breach
 from misreadings import AIMS, FOLDER, aimed_scenarios
+from sketches import with_consent
 
 WRONG = "agreement/not-submitted"
 
@@ -22,11 +23,11 @@ def marked(name):
 def tries(simulate, history_of, binary, tmp_path):
     """tries(NAME) flies each try, and gives its seed and the checks that it failed."""
 
-    def fly(name):
-        vehicle, file = FOLDER / f"{name}.toml", tmp_path / "scenario.toml"
+    def fly(name, vehicle=None):
+        vehicle, file = vehicle or FOLDER / f"{name}.toml", tmp_path / "scenario.toml"
         # A record does not say whether an FD frame has passed its checks.
         hit = "misled" if "data_bitrate" in tomllib.loads(vehicle.read_text()) else "garbled"
-        for scenario in aimed_scenarios(binary, name, file):
+        for scenario in aimed_scenarios(binary, vehicle, name, file):
             file.write_text(to_toml(scenario))
             simulate(vehicle, file, judged=False)
             history = history_of(tmp_path / "run", "--event", "fault")
@@ -51,3 +52,9 @@ def test_no_try_delivers_wrong_bytes_again(tries, expect_known, name):
     failures = [failed for _, failed in tries(name)]
     assert sum(WRONG in failed for failed in failures) == 0
     expect_known("misread", {name: over_tries(failures)})
+
+
+@pytest.mark.parametrize("name", ["read-as-a-crashed-nodes", "split-hides-two-vouches"])
+def test_consent_stops_what_the_veto_does_not(tries, tmp_path, name):
+    vehicle = with_consent(FOLDER / f"{name}.toml", tmp_path)
+    assert [failed for _, failed in tries(name, vehicle) if failed] == []

@@ -55,7 +55,7 @@ def test_its_submits_keep_their_deadline(kestrel, vehicle, environment, tmp_path
     "the wait for a wake can outlast a deadline", "timeliness/deadline", "timeliness/flagged-late"
 )
 def test_its_first_submit_keeps_its_deadline_too(kestrel, failures_of, vehicle, environment, tmp_path):
-    late, text = [], vehicle.read_text()
+    late, text = [], "consent = false\n" + vehicle.read_text()  # which would hide it, by a shorter delivery
     for offset_ms in range(100, 700, 47):
         vehicle.write_text(text.replace("offset_ms = 100", f"offset_ms = {offset_ms}"))
         run = "run", vehicle, "--duration", 0.7, "--out", tmp_path / "run"

@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
+from sketches import with_consent
 
 HERE = Path(__file__).parent
 NODES = ["fc-a", "fc-b", "fc-c", "imu", "valve"]
@@ -64,7 +65,11 @@ def test_a_lesson_happens_as_written(kestrel, history_of, tmp_path, lesson):
     lines = [text for line in lesson.read_text().splitlines() if (text := line.split("#")[0].strip())]
     faults = ", ".join(f"{{{line.removeprefix('inject ')}}}" for line in lines if line.startswith("inject "))
     (tmp_path / "scenario.toml").write_text(f"duration_s = 0.3\nfault = [{faults}]\n")
-    files = HERE / "vehicle.toml", tmp_path / "scenario.toml"
+    vehicle = HERE / "vehicle.toml"
+    files = (
+        with_consent(vehicle, tmp_path) if "consent" in lesson.stem else vehicle,
+        tmp_path / "scenario.toml",
+    )
     trace = kestrel("run", *files, "--in-process", "--trace", "--out", tmp_path / "run").stdout
     events = on_the_wire(trace) + in_the_history(history_of(tmp_path / "run"))
     check(lines, [event for _, event in sorted(events, key=lambda event: event[0])])

@@ -25,8 +25,8 @@ def test_a_computer_that_flaps_beside_a_blank_disk_uses_up_few_eras(simulate, hi
     assert 0 < history_of(tmp_path / "run", "--event", "accept")[-1]["pos"] >> 30 < 1000
 
 
-def eras_used(simulate, history_of, folder, seconds, *faults):
-    vehicle = write_vehicle(folder, FIVE[:3], ["imu"], stream("rate", "imu", 10))
+def eras_used(simulate, history_of, folder, seconds, *faults, head="consent = false"):
+    vehicle = write_vehicle(folder, FIVE[:3], ["imu"], stream("rate", "imu", 10), head=head)
     shutil.rmtree(folder / "run", ignore_errors=True)
     simulate(vehicle, write_scenario(folder, seconds, *faults), judged=False)
     simulate(vehicle, write_scenario(folder, 0.3), "--resume", judged=False)
@@ -44,6 +44,18 @@ def test_a_computer_that_always_dies_as_it_records_a_call_uses_up_no_eras(
     )
     soon, later = (eras_used(simulate, history_of, tmp_path, seconds, *faults) for seconds in (1, 3))
     assert 0 < later <= soon <= 102  # two skips, or one if a group has formed by chance
+
+
+@pytest.mark.parametrize("node", ["c0", "c2"])
+@pytest.mark.parametrize("down_ms", [2, 4])
+def test_nor_do_hundreds_of_its_lives_where_messages_have_consent(
+    simulate, history_of, tmp_path, node, down_ms
+):
+    """A seed takes one to three skips, however long the run. One in each life would be 10,000 eras."""
+    faults = fault("power_cycle", 100, for_ms=10, disk="empty", nodes=["c1"]), crash(
+        node, 111, every_ms=25, restart_after_ms=down_ms
+    )
+    assert 0 < eras_used(simulate, history_of, tmp_path, 6, *faults, head="") <= 3 * 51
 
 
 @pytest.mark.known_failure("each founding takes a number for each computer, of 2^23")

@@ -41,7 +41,8 @@ def test_a_joiner_is_in_step_in_the_time_that_analyze_prints(kestrel, simulate, 
 
 def test_the_analysis_counts_one_publisher(kestrel, vehicle):
     def load(**keys):
-        result = kestrel("analyze", vehicle(bytes=4000, **keys), "--json", "--omissions", 0, "--crashes", 0)
+        path = vehicle(head="consent = false", bytes=4000, **keys)
+        result = kestrel("analyze", path, "--json", "--omissions", 0, "--crashes", 0)
         return json.loads(result.stdout)
 
     one, all_five = load(replicas=["c0"]), load(replicas=[*COMPUTERS, "radio", "unit"])

@@ -9,6 +9,7 @@ from inputs import VEHICLES
 from judge import failed_by_summary
 from known import known_breach
 from runs import TIMED, summary_of
+from sketches import with_consent
 
 
 def with_hardware(vehicle, tmp_path, hardware):
@@ -70,11 +71,11 @@ def test_a_babblers_frame_is_flagged_after_an_outage_of_a_whole_wrap(fly, six, t
     assert wrong_answers(summary) == []
 
 
-def a_wrap_late(simulate, root, tmp_path, runs):
+def a_wrap_late(simulate, tmp_path, runs, vehicle=VEHICLES / "wrapped-stamp.toml"):
     """The summaries of those `runs`, a seed and faults, in which the alarm is as old as its stamp's round."""
     for seed, faults in runs:
         (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.45, "seed": seed, "fault": faults}))
-        summary = simulate(VEHICLES / "wrapped-stamp.toml", tmp_path / "faults.toml", judged=False)
+        summary = simulate(vehicle, tmp_path / "faults.toml", judged=False)
         if 41_000 < (summary["max_latency_anywhere_us"]["alarm"] or 0) < 45_000:
             yield summary
 
@@ -82,21 +83,28 @@ def a_wrap_late(simulate, root, tmp_path, runs):
 REPEATS = {"kind": "babble", "node": "valve", "own_frames": True, "any_recent": True, "for_ms": 90}
 
 
-def test_a_babbler_that_stays_in_the_view_for_a_whole_wrap_is_flagged(simulate, root, tmp_path):
+def test_a_babbler_that_stays_in_the_view_for_a_whole_wrap_is_flagged(simulate, tmp_path):
     """It must draw life-signs in time, and the alarm only then. These seeds are three of 8,000 that do."""
     faults = [{"kind": "burst", "frames": 2, "class": "alarm", "at_ms": 399}, REPEATS | {"at_ms": 400.1}]
-    found = list(a_wrap_late(simulate, root, tmp_path, [(seed, faults) for seed in (5740, 5785, 2993)]))
+    found = list(a_wrap_late(simulate, tmp_path, [(seed, faults) for seed in (5740, 5785, 2993)]))
     assert found and all(wrong_answers(summary) == [] for summary in found)
 
 
-def test_a_frame_that_fails_for_a_whole_wrap_is_flagged_if_its_sender_then_babbles(simulate, root, tmp_path):
+@pytest.mark.parametrize("consent", [False, True])
+def test_a_frame_that_fails_for_a_whole_wrap_is_flagged_if_its_sender_then_babbles(
+    simulate, tmp_path, consent
+):
     """The sender has long taken the stamp off, but its earlier tries are among its last frames."""
     flip = {"kind": "flip", "bit": 50, "class": "alarm", "at_ms": 399}
+    first = 1 if consent else 0  # a consent has the stamp, so the bytes before it pass
     runs = [
-        (seed, [flip | {"skip": skip} for skip in range(135 + seed % 40)] + [REPEATS | {"at_ms": 439.5}])
+        (seed, [flip | {"skip": n} for n in range(first, 135 + seed % 40)] + [REPEATS | {"at_ms": 439.5}])
         for seed in range(120)
     ]
-    found = list(a_wrap_late(simulate, root, tmp_path, runs))
+    vehicle = VEHICLES / "wrapped-stamp.toml"
+    found = list(
+        a_wrap_late(simulate, tmp_path, runs, with_consent(vehicle, tmp_path) if consent else vehicle)
+    )
     assert len(found) >= 5 and all(wrong_answers(summary) == [] for summary in found)
 
 
@@ -183,7 +191,9 @@ def test_no_command_waits_for_a_wake_if_the_program_reacts(fly, heater, tmp_path
 
 @pytest.mark.parametrize("reacts", [True, False])
 def test_a_submit_from_on_accept_is_dated_from_its_call(fly, heater, history_of, tmp_path, reacts):
-    summary = fly(answering(heater, tmp_path, reacts), 4)
+    vehicle = answering(heater, tmp_path, reacts)
+    vehicle.write_text("consent = false\n" + vehicle.read_text())  # the limit below counts the veto's frames
+    summary = fly(vehicle, 4)
     lines = history_of(tmp_path / "run", "--node", "heater", "--event", "submit,accept")
     answers = [line["t"] for line in lines if line.get("data") == b"a".hex()]
     assert len(answers) > 30 and set(answers) <= {line["t"] for line in lines if line["ev"] == "accept"}

@@ -96,7 +96,7 @@ def test_vouches_announce_the_disks_on_a_slow_bus_too(kestrel, tmp_path, slower)
 @pytest.mark.parametrize("size, lengths", [(13, [16, 5]), (24, [16, 16]), (26, [16, 16, 6]), (17, [16, 12])])
 def test_the_last_fd_frame_of_a_message_is_no_longer_than_it_need_be(kestrel, tmp_path, size, lengths):
     streams = [{"class": "bulk", "period_ms": 10, "offset_ms": 0, "bytes": size}]
-    vehicle = vehicle_of(tmp_path, 3, 3, {"bulk": 200}, streams, data_bitrate=2_000_000)
+    vehicle = vehicle_of(tmp_path, 3, 3, {"bulk": 200}, streams, data_bitrate=2_000_000, consent=False)
     sent = [len(payload) // 2 for label, payload in frames_of(kestrel, vehicle, 0.095) if label == "data"]
     assert sent == lengths * 10
 
