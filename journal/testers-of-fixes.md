@@ -18,7 +18,7 @@ At 0.8.0 most of the worst bugs lay where two features meet, and random campaign
 | [Gateways' gaps](gateway-gaps.md) | 5 | 5 | 2 cured |
 
 Every batch had a find within half an hour, and nearly every larger one had a regression. The cheapest method was the best: the same input on both builds.
-Three times a tester ruled that a test or an invariant had become gentler, and each was put back. Two later rulings are still to be met: the test of flash now fails only above 77,400 bytes, and the invariant of repeats lets a lone computer's window move before `Line::alone` holds.
+Three times a tester ruled that a test or an invariant had become gentler, and each was put back. Two later rulings were met afterwards: the test of flash has its 76,100 bytes again, and the invariant of repeats moves a lone computer's window only while `Line::alone` holds.
 
 ## Cures that stay although they brought a bug
 

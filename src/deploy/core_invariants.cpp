@@ -64,7 +64,7 @@ void CoreInvariants::check_data(const State& now, const Seen& before, bool exten
           "data is void until a carry's release, and among too few members");
   const bool received = now.event->kind == can::EventKind::received;
   if (received && !contains(computers_, now.node)) return;
-  require(data_.check_frame(now.node, *now.event, chain, taken), now.node);
+  require(data_.check_frame(now.node, *now.event, chain, taken, now.alone), now.node);
   if (stepped && !received && chain.term_from() == chain.length())
     require(data_.check_carry(now.node, chain, before.cleared), now.node);
 }

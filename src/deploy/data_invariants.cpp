@@ -15,7 +15,7 @@ std::uint64_t whole_print(can::FrameView frame) {
 }  // namespace
 
 const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
-                                        const protocol::core::Chain& chain, bool taken) {
+                                        const protocol::core::Chain& chain, bool taken, bool alone) {
   using enum can::EventKind;
   if (event.kind != received && event.kind != sent && event.kind != send_failed) return nullptr;
   Node& own = nodes_[node];
@@ -24,10 +24,10 @@ const char* DataInvariants::check_frame(NodeId node, const can::Event& event,
   if (is_data && (taken || !own.known.has(print))) own.known.add(print);
   if (taken) own.taken[chain.length() % kRoom] = {chain.digest(chain.length()), print};
   // The only computer takes a frame of its own for sent when nobody is there to acknowledge it.
-  const bool is_alone = event.kind == send_failed && event.unacknowledged && plan_.seats() == 1 &&
-                        (taken || (!is_data && own.failed != print));
-  if (event.kind == send_failed) own.failed = print;
-  if (is_alone) own.sent.add(0);
+  if (event.kind == send_failed) {
+    const bool is_new = std::exchange(own.failed, print) != print;
+    if (alone && (taken || (!is_data && is_new))) own.sent.add(0);
+  }
   if (event.kind != sent) return nullptr;
   if (taken && own.sent.has(print)) return "a repeat of any of a node's last 32 frames is void";
   own.sent.add(taken ? print : 0);

@@ -14,9 +14,9 @@ class DataInvariants {
   explicit DataInvariants(const protocol::core::Plan& plan) : plan_(plan), nodes_(plan.nodes) {}
 
   // For every event of a computer, and for those about its own frames at any other node.
-  // `taken`: the log has just taken the event's frame as data.
+  // `taken`: the log has just taken the event's frame as data. `alone`: Line::alone.
   const char* check_frame(NodeId node, const can::Event& event, const protocol::core::Chain& chain,
-                          bool taken);
+                          bool taken, bool alone = false);
   // Its log has just taken its own carry. No veto could still stop the frames up to `cleared`.
   [[nodiscard]] const char* check_carry(NodeId node, const protocol::core::Chain& chain,
                                         protocol::core::Length cleared) const;

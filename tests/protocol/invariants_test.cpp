@@ -91,6 +91,18 @@ TEST(DataInvariants, NoFrameIsTakenAgainWithinABabblersReach) {
   }
 }
 
+TEST(DataInvariants, UnacknowledgedFramesCountAsSentOnlyAtAComputerThatIsAlone) {
+  const Log log;
+  const can::Event sent{.frame = log.next_frame(), .kind = can::EventKind::sent};
+  const can::Event unheard{.kind = can::EventKind::send_failed, .unacknowledged = true};
+  for (const bool alone : {false, true}) {
+    deploy::DataInvariants invariants(plan());
+    invariants.check_frame(0, sent, log.chain, true);
+    for (int i = 0; i < kBabbleFrames; ++i) invariants.check_frame(0, unheard, log.chain, true, alone);
+    EXPECT_EQ(invariants.check_frame(0, sent, log.chain, true) == nullptr, alone);
+  }
+}
+
 TEST(DataInvariants, ACarriedMessageNeedsItsSenderOrAMajority) {
   Log log;
   for (const NodeId node : {kSensor, NodeId{0}}) log.admit(node);
