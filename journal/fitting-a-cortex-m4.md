@@ -78,3 +78,23 @@ It stays a switch because the simulator must choose its plan at run time.
 - Loading a frame first and searching it afterwards would meet 3,300 here, but only because the simulator applies both commands at once. Not built.
 - Loading a slow frame before a computer's other work would save it about 1,400. But that frame could then start ahead of a vouch. Not built.
 - A computer's longest steps write a page or a snapshot whole, and cannot be pre-empted. A step that ends a beat can take 11,000 to its reply.
+
+## Back inside the budget
+
+The cures of 0.9.0 took a sensor to 77,247 bytes, against a budget of 76,100. The limits on instructions and on RAM were each within 1% too, so a gain in one could not be paid for in another.
+Forty-eight more compiler flags were tried one at a time, on a build of one file.
+
+| change, added to those above it | a sensor's flash | a computer's longest submit | its longest reply to urgent data |
+| --- | --- | --- | --- |
+| before | 77,247 | 10,552 | 6,905 |
+| Nine flags that save 20 to 310 bytes each, and call frames of 64 bytes in place of 48, which cost 44 bytes of RAM | 76,119 | 10,598 | 7,003 |
+| The transmitter walks only the mailboxes that it has not kept | 76,111 | 10,568 | 6,950 |
+| A plain loop in place of seven copies of `std::count` | 75,767 | 10,487 | |
+
+These lost:
+
+- Moving each stream's deadline to the table of cadences would save 720 bytes, by arithmetic. It changes the fingerprint, and so every digest of every stored run.
+- A seat that is a constant in a sensor's build saves 560 bytes, but needs a second build of every file.
+- One copy of that loop, out of line, saves 80 bytes more, and costs 140 instructions. Sifting five syndromes before any branch costs 130.
+- A filter before `Transmitter::has` cost 75 instructions, since the tag is usually there.
+- No scheduling in the two files at `-O2`, and another value of `kLongAgo`, gained nothing.

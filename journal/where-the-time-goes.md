@@ -90,3 +90,29 @@ On one quiet machine, 0.7.0 and this build took turns, three times each. These a
 | 20 vehicles on four cores | 14.4, 16.3, 16.7 | 13.3, 16.8, 15.2 |
 
 Only the gain on four cores, of 1.7, is outside the noise.
+
+## After the cures of 0.9.0
+
+**The question for a borrowed machine.** Have the cures moved the table, and do twenty paced vehicles keep up on eight cores that nothing else uses?
+
+This is the trained build of 1ac6b905, on a virtual AMD EPYC with 32 cores. The *limit* is the processor time of one vehicle with `--in-process`, 1.54 s (1.43 to 1.73), shared evenly among the cores: the same work, with turns that cost nothing.
+With a process for each node, one vehicle took 3.08 s (2.82 to 3.50). A first visit's figures were thrown away, since its program had been built while a header was being edited.
+
+| | **20 on 4 cores** | 20 on 20 cores | 100 on 31 cores |
+| --- | --- | --- | --- |
+| took, in three runs, of which the rest is the last | 17.6, 15.1, 15.4 | 4.15, 4.51, 4.58 | 24.6, 37.5, 32.6 |
+| limit | 7.7 | 1.54 | 5.0 |
+| took ÷ limit | 2.0 | 3.0 | 6.6 |
+| start-up | 0.25, 0.39, 0.42 | 0.12, 0.12, 0.15 | 0.90, 1.52, 1.88 |
+| flight and verdict | 15.0, 15.4, 15.4 | 4.30, 4.54, 4.57 | 30.1, 31.7, 32.6 |
+| long tail | 0.03 | 0.03 | 0.9 |
+| cores, until 90%: computing; kernel | 54%; 45% | 46%; 36% | 27%; 31% |
+| idle, with the disk busy; idle otherwise; taken by the host | 0%; 1%; 0% | 6%; 7%; 4% | 19%; 2%; 21% |
+| vehicles wait for: a core; a sync; a node | 77%; 0%; 2% | 0%; 9%; 14% | 33%; 25%; 13% |
+
+A typical attitude message takes 0.75 ms of bus time, and the slowest 1% take 0.86 to 0.95. [The slowest under aimed faults](attitude-tails.md) is another matter.
+
+- Nobody is last for a cause: the last vehicle has at most 2% more turns than the middle one.
+- On four cores the cores are busy, and nearly half of that is the kernel handing over 154,000 turns a vehicle.
+- A hundred vehicles met this host's limits: it took a fifth of the cores away, and its disk left another fifth idle.
+- **Twenty paced vehicles on eight cores fell 3.6 s behind in a minute.** At this machine's 0.31 s of a core for each second they need 6.2 cores unpaced, and pacing costs half as much again.

@@ -155,8 +155,12 @@ class Targets {
     sieve_[syndrome >> kSieveShift] |= 1U << syndrome % 32;
   }
   [[nodiscard, gnu::always_inline]] bool has(Syndrome syndrome) const {
-    return (sieve_[syndrome >> kSieveShift] >> syndrome % 32 & 1U) != 0 &&
-           std::count(all_.begin(), all_.begin() + size_, syndrome) > 0;
+    if ((sieve_[syndrome >> kSieveShift] >> syndrome % 32 & 1U) == 0) return false;
+    // There are seven copies of this, and std::count's are three times as long.
+    for (unsigned i = size_; i-- > 0;) {
+      if (all_[i] == syndrome) return true;
+    }
+    return false;
   }
 
  private:

@@ -80,12 +80,8 @@ def test_a_computers_other_submits_take_at_most_7000_instructions_with_musters(c
         assert most <= 7000
 
 
-@pytest.mark.known_failure("the same submit also notes its frame for read-backs")
 def test_a_computers_other_submits_take_at_most_10500_instructions_with_musters(costs):
-    most = costs["fc-a"]["to_the_reply"]["other submit"]["most"]
-    assert most <= 10_560
-    with known_breach():
-        assert most < 10_500
+    assert costs["fc-a"]["to_the_reply"]["other submit"]["most"] < 10_500
 
 
 def test_calls_act_as_in_the_simulator(root, binary, tmp_path):
@@ -113,12 +109,8 @@ def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
         assert longest["instructions"] < longest["with_wait_states"] < 6 * longest["instructions"]
 
 
-@pytest.mark.known_failure("sensor-passes-its-flash")
 def test_a_sensor_fits_its_flash(costs):
-    needed = costs["imu-a"]["flash_bytes"]
-    assert needed < 77_400
-    with known_breach():
-        assert needed < 76_100
+    assert costs["imu-a"]["flash_bytes"] < 76_100
 
 
 def test_a_sensor_fits_its_memory(costs):
