@@ -1,6 +1,8 @@
 // An analysis as people and scripts read it.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "analysis/analysis.hpp"
 
 namespace kestrel::analysis {
@@ -14,6 +16,8 @@ struct Extras {
 // Each class's worst stream (or every stream), where its time goes, the (k, f) pairs and any advice.
 std::string to_text(Analyzer& analyzer, const Faults& faults, const Extras& extras);
 std::string to_json(Analyzer& analyzer, const Faults& faults, const Extras& extras);
+// The part of that which takes one analysis. Margins and advice take dozens.
+nlohmann::ordered_json bounds_json(Analyzer& analyzer, const Faults& faults);
 
 // For a vehicle that is about to run although its whole bound is not proved: one line that says what is, and
 // what is only tested.

@@ -36,7 +36,7 @@ Json identifiers_of(const std::vector<record::Identifier>& identifiers) {
   return rows;
 }
 
-// As `analyze --json` gives them, for the vehicle's [proof] and for the model "all".
+// The bounds that `analyze --json` gives, for the vehicle's [proof] and for the model "all".
 Json proofs_of(const vehicle::Vehicle& declared, const std::string& protocol) {
   const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
   analysis::Analyzer analyzer(vehicle, protocol);
@@ -44,7 +44,7 @@ Json proofs_of(const vehicle::Vehicle& declared, const std::string& protocol) {
   for (const bool narrowed : {true, false}) {
     if (narrowed && !vehicle.proof) continue;
     const analysis::Faults faults = analysis::faults_of(vehicle, {.proof = narrowed});
-    Json& proof = proofs.emplace_back(Json::parse(analysis::to_json(analyzer, faults, {})));
+    Json& proof = proofs.emplace_back(analysis::bounds_json(analyzer, faults));
     // A retired stream was analysed in another class.
     for (std::size_t id = vehicle.streams.size(); id-- > 0;) {
       if (vehicle.streams[id].retired) proof["streams"].erase(id);
