@@ -5,8 +5,10 @@
 
 #include "can/any_bits.hpp"
 #include "deploy/core_layout.hpp"
+#include "idle_ports.hpp"
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/group/passed.hpp"
+#include "protocol/core/node.hpp"
 #include "protocol/core/order/machine.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -167,6 +169,26 @@ TEST(Fd, AJoinerGetsBackEachFrameThatHasPassedWithItsWholeFold) {
     });
     EXPECT_EQ(seen, 1) << int{code};
   }
+}
+
+// Its arena holds each stream's half-sent message, a snapshot of them all, and what passes meanwhile.
+TEST(Fd, ASensorNeedsLessThanTwentyBytesForEachOfTheLongStreams) {
+  constexpr int kStreams = 200;
+  std::string text = R"(data_bitrate = 8_000_000
+      bound = {crashes = 0}
+      classes = {bulk = 2000}
+      node = [{name = "a", role = "computer"}, {name = "b"}])";
+  for (int i = 0; i < kStreams; ++i)
+    text += fmt::format(
+        "\n[[stream]]\nname = 's{}'\nsender = 'a'\nclass = 'bulk'\nbytes = 256\nperiod_ms = 2000", i);
+  const deploy::CoreLayout layout(vehicle::parse_vehicle(text));
+  IdlePorts idle;
+  Arena arena;
+  struct Sensor final : Node {
+    using Node::Node;
+  };
+  const Sensor sensor(layout.plan(), 1, {idle, idle}, arena);
+  EXPECT_LT(arena.used(), 20 * 256 * kStreams);
 }
 
 // As if the gates had failed to destroy a frame whose FDF bit was misread. Even its own fold is void.
