@@ -8,35 +8,36 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "record/info_fields.hpp"
 #include "record/run_json.hpp"
 
 namespace kestrel::record {
 namespace {
 
 // These are most of an info. To keep them for each resume would make every later one slower.
-constexpr std::array kRepeatedFields{"vehicle", "identifiers"};
+constexpr std::array kRepeatedFields{std::pair("vehicle", &InfoFields::vehicle),
+                                     std::pair("identifiers", &InfoFields::identifiers)};
 
-std::string without_repeats(std::string_view info, std::string_view next) {
-  auto fields = nlohmann::json::parse(info);
-  const auto later = nlohmann::json::parse(next);
-  for (const char* key : kRepeatedFields) {
-    if (fields.contains(key) && later.contains(key) && fields[key] == later[key]) fields[key] = nullptr;
+std::string without_repeats(InfoFields fields, const InfoFields& next) {
+  for (const auto& [key, member] : kRepeatedFields) {
+    InfoFields::Shared& own = fields.*member;
+    if (own && next.*member && (own == next.*member || *own == *(next.*member))) own.reset();
   }
-  const Lineage lineage = fields.value("lineage", Lineage{});
-  if (const Lineage longer = later.at("lineage"); std::ranges::mismatch(lineage, longer).in1 == lineage.end())
-    fields["lineage"] = lineage.size();
+  const nlohmann::json lineage = fields.rest.value("lineage", nlohmann::json::array());
+  const nlohmann::json& longer = next.rest.at("lineage");
+  if (std::mismatch(lineage.begin(), lineage.end(), longer.begin(), longer.end()).first == lineage.end())
+    fields.rest["lineage"] = lineage.size();
   return fields.dump();
 }
 
-nlohmann::json with_repeats(std::string_view info, const nlohmann::json& next) {
-  auto fields = nlohmann::json::parse(info);
-  for (const char* key : kRepeatedFields) {
-    if (fields.contains(key) && fields[key].is_null()) fields[key] = next.at(key);
+InfoFields with_repeats(InfoFields fields, const InfoFields& next) {
+  for (const auto& [key, member] : kRepeatedFields) {
+    if (fields.rest.contains(key) && !(fields.*member)) fields.*member = next.*member;
   }
-  if (fields.contains("lineage") && fields["lineage"].is_number()) {
-    Lineage lineage = next.at("lineage");
-    lineage.resize(std::min(lineage.size(), fields["lineage"].get<std::size_t>()));
-    fields["lineage"] = lineage;
+  if (fields.rest.contains("lineage") && fields.rest["lineage"].is_number()) {
+    Lineage lineage = next.rest.at("lineage");
+    lineage.resize(std::min(lineage.size(), fields.rest["lineage"].get<std::size_t>()));
+    fields.rest["lineage"] = lineage;
   }
   return fields;
 }
@@ -115,7 +116,8 @@ std::vector<ProgramFailure> Outline::program_failures() const {
 }
 
 void Outline::add_info(Nanos to, std::string_view text) {
-  const RunInfo info = parse_run_info(text);
+  const InfoFields fields(text);
+  const RunInfo info = run_info_of(fields);
   const bool amends = !parts.empty() && info.lineage == (lineage_is_latest ? lineage : Lineage{});
   if (!amends || info.lineage.empty()) ++kills;
   if (parts.empty()) first_nodes = info.vehicle.all_nodes();
@@ -132,7 +134,7 @@ void Outline::add_info(Nanos to, std::string_view text) {
 
   const Nanos from = starts.empty() ? Nanos{0} : starts.back().to;
   if (!amends && lineage_is_latest && !starts.empty())
-    starts.back().info = without_repeats(starts.back().info, text);
+    starts.back().info = without_repeats(InfoFields(starts.back().info), fields);
   if (!amends || !starts.back().end.empty()) starts.push_back({{}, {}, from, from});
   starts.back().info = text;
   starts.back().to = std::max(starts.back().to, to);
@@ -140,24 +142,24 @@ void Outline::add_info(Nanos to, std::string_view text) {
 
 std::vector<RunInfo> Outline::infos() const {
   std::vector<RunInfo> all(starts.size());
-  nlohmann::json fields;
+  InfoFields fields("{}");
   for (std::size_t index = starts.size(); index-- > 0;) {
-    fields = with_repeats(starts[index].info, fields);
-    all[index] = parse_run_info(fields.dump());
+    fields = with_repeats(InfoFields(starts[index].info), fields);
+    all[index] = run_info_of(fields);
   }
   return all;
 }
 
 void Outline::name_vehicles(const vehicle::Vehicle& latest) {
   auto flown = std::make_shared<const vehicle::Vehicle>(latest);
-  nlohmann::json later;
+  InfoFields later(starts.back().info);
   std::size_t index = starts.size() - 1;
   for (Part& part : parts | std::views::reverse) {
     while (index > 0 && part.to <= starts[index - 1].to) {
-      if (nlohmann::json::parse(starts[--index].info)["vehicle"].is_null()) continue;
-      if (later.is_null()) later = nlohmann::json::parse(starts.back().info);
-      later = with_repeats(starts[index].info, later);
-      flown = std::make_shared<const vehicle::Vehicle>(parse_run_info(later.dump()).vehicle);
+      InfoFields fields(starts[--index].info);
+      if (!fields.vehicle) continue;
+      later = with_repeats(std::move(fields), later);
+      flown = std::make_shared<const vehicle::Vehicle>(run_info_of(later).vehicle);
     }
     part.vehicle = flown;
   }

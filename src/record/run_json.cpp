@@ -8,6 +8,7 @@
 #include <cstring>
 #include "os/child.hpp"
 #include "record/columns.hpp"
+#include "record/info_fields.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::record {
@@ -42,6 +43,15 @@ std::vector<ProgramFailure> failures_in(const json& fields) {
   for (const json& one : fields.value("program_failures", json::array()))
     failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
   return failures;
+}
+
+std::vector<Identifier> identifiers_in(const json& rows) {
+  std::vector<Identifier> identifiers;
+  for (const json& one : rows) {
+    const auto stream = one.at(2).is_null() ? std::nullopt : std::optional(one.at(2).get<StreamId>());
+    identifiers.push_back({one.at(0), one.at(1), stream, one.at(3), one.at(4)});
+  }
+  return identifiers;
 }
 
 }  // namespace
@@ -83,28 +93,32 @@ std::string to_json(const RunEnd& end) {
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-// Each pass over a record meets the same text again, and each resume mostly the same vehicle. One with many
-// signals takes longer to parse than a minute of its history.
-RunInfo parse_run_info(std::string_view text) {
-  struct Parsed {
-    std::string text;
-    std::string vehicle_text;
-    std::optional<RunInfo> info;
+RunInfo parse_run_info(std::string_view text) { return run_info_of(InfoFields(text)); }
+
+// A vehicle with many signals takes longer to parse than a minute of its history, so the last one is kept.
+RunInfo run_info_of(const InfoFields& all) {
+  struct Made {
+    InfoFields::Shared vehicle_from;
+    InfoFields::Shared identifiers_from;
+    vehicle::Vehicle vehicle;
+    std::vector<Identifier> identifiers;
   };
-  // On the heap, since a library that Python loads has little room for thread-local data.
-  thread_local auto kept = std::make_unique<Parsed>();
-  Parsed& last = *kept;
-  if (last.info && text == last.text) return *last.info;
-  const json fields = json::parse(text);
-  std::string vehicle_text = fields.at("vehicle");
-  const bool known = last.info && vehicle_text == last.vehicle_text;
-  RunInfo info{
-      known ? last.info.value().vehicle : vehicle::parse_vehicle(vehicle_text, "the record's vehicle"),
-      fields.at("scenario"), fields.at("protocol"), fields.at("seed"), fields.at("replay_command")};
-  for (const json& one : fields.value("identifiers", json::array())) {
-    const auto stream = one.at(2).is_null() ? std::nullopt : std::optional(one.at(2).get<StreamId>());
-    if (stream >= info.vehicle.streams.size()) throw_damaged("an identifier's stream is out of range");
-    info.identifiers.push_back({one.at(0), one.at(1), stream, one.at(3), one.at(4)});
+  thread_local const auto last = std::make_unique<Made>();
+  if (!all.vehicle) throw_damaged("it does not name its vehicle");
+  if (all.vehicle != last->vehicle_from) {
+    last->vehicle = vehicle::parse_vehicle(all.vehicle->get<std::string>(), "the record's vehicle");
+    last->vehicle_from = all.vehicle;
+  }
+  if (all.identifiers != last->identifiers_from) {
+    last->identifiers = identifiers_in(all.identifiers ? *all.identifiers : json::array());
+    last->identifiers_from = all.identifiers;
+  }
+  const json& fields = all.rest;
+  RunInfo info{last->vehicle, fields.at("scenario"), fields.at("protocol"), fields.at("seed"),
+               fields.at("replay_command")};
+  info.identifiers = last->identifiers;
+  for (const Identifier& one : info.identifiers) {
+    if (one.stream >= info.vehicle.streams.size()) throw_damaged("an identifier's stream is out of range");
   }
   info.provenance = {fields.value("version", ""), fields.value("inputs", std::vector<Input>{})};
   info.lineage = fields.value("lineage", Lineage{});
@@ -112,7 +126,6 @@ RunInfo parse_run_info(std::string_view text) {
   info.program_failures = failures_in(fields);
   info.age = Nanos{fields.value("age_ns", std::int64_t{0})};
   info.old_limit = fields.value("old_limit", std::uint64_t{0});
-  last = {std::string(text), std::move(vehicle_text), info};
   return info;
 }
 

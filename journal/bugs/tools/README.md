@@ -94,6 +94,7 @@
 | [resume-after-a-refusal-keeps-what-a-program-did-without-its-file](resume-after-a-refusal-keeps-what-a-program-did-without-its-file.md) | closed | [`test_a_flight_that_lacked_a_file_is_not_resumed`](../../../tests/system/tools/test_working_copies.py) |
 | [resume-with-another-protect-breaks-a-sound-run](resume-with-another-protect-breaks-a-sound-run.md) | closed | [`test_a_wider_protect_does_not_reach_back_into_earlier_parts`](../../../tests/system/tools/test_resumed_tools.py) |
 | [resumed-fleet-shows-the-wrong-time](resumed-fleet-shows-the-wrong-time.md) | closed | [`test_a_resumed_fleet_shows_vehicle_time`](../../../tests/system/tools/test_resumed_tools.py) |
+| [resumes-grow-dearer](resumes-grow-dearer.md): each resume of a short run cost more than the one before | closed | [`ManyParts.DoNotEachParseTheIdentifiersThatTheyRepeat`](../../../tests/record/many_parts_test.cpp) |
 | [saturated-device-signal-ends-the-bus](saturated-device-signal-ends-the-bus.md) | closed | [`test_a_simulated_device_saturates`](../../../tests/system/tools/test_wide_signals.py) |
 | [saved-failure-replays-only-where-it-was-found](saved-failure-replays-only-where-it-was-found.md) | closed | [`test_moved_failures.py`](../../../tests/system/tools/test_moved_failures.py) |
 | [script-in-a-linked-folder-writes-to-the-users-files](script-in-a-linked-folder-writes-to-the-users-files.md) | closed | [`test_a_script_behind_a_link_runs_from_the_copy`](../../../tests/system/tools/test_working_copies.py) |
