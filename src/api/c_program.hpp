@@ -70,6 +70,7 @@ class CNode final : public CProgram, node::Application {
   void tell_outcome(kestrel_event_kind kind, StreamId stream, node::Serial n, const auto& fill_in);
 
   [[nodiscard]] bool reacts() const override { return !options_.time_driven || awaits_event_ || fetch_; }
+  [[nodiscard]] bool only_queues() const override { return true; }
   void on_start(node::Host& host) override;
   void on_timer() override;
   void on_no_time() override;

@@ -1,5 +1,6 @@
 // What a plan spends the bus's time on, and what it gives up to save some: see journal/strained-plans.md.
 #include "deploy/core_layout.hpp"
+#include "deploy/fingerprint.hpp"
 #include "deploy/proved_room.hpp"
 #include "deploy/stock_timing.hpp"
 
@@ -41,7 +42,13 @@ constexpr auto kSavings = std::to_array<Saving>({
 
 }  // namespace
 
-CoreLayout::CoreLayout(const Vehicle& vehicle) : CoreLayout(vehicle, choose(vehicle)) {}
+CoreLayout::CoreLayout(const Vehicle& vehicle) : CoreLayout(vehicle, choose(vehicle), Final{}) {}
+
+CoreLayout::CoreLayout(const Vehicle& vehicle, Choices choices, Final /*tag*/)
+    : CoreLayout(vehicle, choices) {
+  chosen_ = choices;
+  plan_.fingerprint = fingerprint_of(plan_, vehicle);
+}
 
 Choices CoreLayout::choose(const Vehicle& vehicle) {
   const auto strain_with = [&](Choices tried) { return CoreLayout(vehicle, tried).load(vehicle).strain(); };

@@ -35,8 +35,10 @@ StreamPlan with_short_form(StreamPlan s, int tails, int least_turns) {
 }  // namespace
 
 std::vector<StreamId> CoreLayout::busiest_first(const Vehicle& vehicle) const {
+  std::vector<Nanos> gaps;
+  for (const Stream& stream : vehicle.streams) gaps.push_back(frame_gap(vehicle, stream));
   std::vector<StreamId> busiest = by_priority_;
-  std::ranges::stable_sort(busiest, {}, [&](StreamId id) { return frame_gap(vehicle, vehicle.streams[id]); });
+  std::ranges::stable_sort(busiest, {}, [&](StreamId id) { return gaps[id]; });
   return busiest;
 }
 
@@ -119,8 +121,9 @@ void CoreLayout::widen_turns(const Vehicle& vehicle) {
     }
   }
   spare_ids_[0] -= plan_.seats() * kMostRefillIds;
+  const std::vector<StreamId> busiest = busiest_first(vehicle);
   for (int round = 1; round < kMostIdsForChecks; ++round) {
-    for (const StreamId id : busiest_first(vehicle)) {
+    for (const StreamId id : busiest) {
       StreamPlan& s = streams_[id];
       const bool enough = s.wide || s.check_size > 0 || s.tails > 8 || s.ids_a_turn >= kMostIdsForChecks;
       if (s.turns == 0 || s.rides || enough || s.turns > spare_ids_[s.urgent]) continue;

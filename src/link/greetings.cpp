@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "link/messages.hpp"
+#include "vehicle/packed.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::link {
@@ -69,33 +70,43 @@ Hello decode_hello(Message message) {
   });
 }
 
+// For a neighbour, the vehicle follows the JSON and a zero byte.
 std::string encode(const Welcome& welcome) {
   json value{{"error", welcome.error},
              {"text", welcome.text},
              {"node_key", welcome.node_key},
              {"question", welcome.question}};
   if (const auto& setup = welcome.setup) {
-    value["setup"] = {{"vehicle", vehicle::to_toml(setup->vehicle)},
-                      {"protocol", setup->protocol},
+    value["setup"] = {{"protocol", setup->protocol},
                       {"seed", setup->seed},
                       {"age_ns", setup->age.count()},
                       {"old_limit", setup->old_limit},
                       {"payload", vehicle::kPayloadNames[static_cast<std::size_t>(setup->payload)]}};
+    if (welcome.for_neighbour) {
+      value["setup"]["plan_choices"] = setup->plan_choices;
+      return dump(value) + '\0' + vehicle::pack_vehicle(setup->vehicle);
+    }
+    value["setup"]["vehicle"] = vehicle::to_toml(setup->vehicle);
   }
   return dump(value);
 }
 
 Welcome decode_welcome(Message message) {
-  return parse(message, [](const json& value) {
+  const std::string_view whole(reinterpret_cast<const char*>(message.data()), message.size());
+  const std::size_t text = std::min(whole.find('\0'), whole.size());
+  return parse(message.first(text), [&](const json& value) {
     Welcome welcome{
         value.at("error"), value.at("text"), {}, value.value("node_key", ""), value.value("question", "")};
     if (!value.contains("setup")) return welcome;
     const json& setup = value["setup"];
-    welcome.setup = node::Setup{vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),
-                                setup.at("protocol"), setup.at("seed"),
-                                value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames)};
+    welcome.setup =
+        node::Setup{text < whole.size() ? vehicle::unpack_vehicle(whole.substr(text + 1))
+                                        : vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),
+                    setup.at("protocol"), setup.at("seed"),
+                    value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames)};
     welcome.setup->age = Nanos{setup.value("age_ns", std::int64_t{0})};
     welcome.setup->old_limit = setup.value("old_limit", record::Position{0});
+    welcome.setup->plan_choices = setup.value("plan_choices", deploy::PlanChoices{});
     return welcome;
   });
 }

@@ -174,7 +174,9 @@ void Supervisor::seat_node(Client& client) {
   const bool shared = hello.wants_shared_memory && client.peer.same_user;
   Fd bell = shared ? make_bell() : Fd();
   const std::array fast_path{board_.fd(), bell.get()};
-  client.channel.send(encode(welcome(hello)), std::span(fast_path).first(shared ? 2 : 0));
+  Welcome answer = welcome(hello);
+  answer.for_neighbour = shared;
+  client.channel.send(encode(answer), std::span(fast_path).first(shared ? 2 : 0));
   if (shared) bring_alongside(client.peer.pid);
   client.channel.allow(kLongestReply);
   seats_[node].watch = loop_.on_readable(client.channel.fd(), [this, node] { hear_between_turns(node); });

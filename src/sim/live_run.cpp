@@ -88,6 +88,7 @@ bool checks_invariants(const RunOptions& options) {
 int run(const Job& job, const RunOptions& options) {
   node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deployment_for(setup, options);
+  setup.plan_choices = deployment->choices();
   store::take_back_moves(options.folder, "run");
   std::optional<store::Claim> claim;
   // A folder is not even claimed for a run that is refused, nor read while another run writes to it.

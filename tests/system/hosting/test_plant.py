@@ -10,6 +10,7 @@ import sys
 import textwrap
 
 import pytest
+from c_programs import compile_c
 from running import Running, eventually, process_state
 
 TANK = """
@@ -115,6 +116,40 @@ def test_a_node_senses_the_last_step_even_as_it_starts_or_wakes_from_a_pause(
     history = kestrel("history", tmp_path / "run", "--node", "heater", "--event", "deliver").stdout
     steps = [min((json.loads(line)["t"] - 0.5) // 1000, 100) for line in history.splitlines()]
     assert len(steps) > 10 and [float(line[8:]) for line in printed if line.startswith("deliver ")] == steps
+
+
+@pytest.mark.parametrize("kind", [[], ["reacts"]])
+def test_a_step_wakes_no_program_that_has_not_run(kestrel, binary, root, tmp_path, kind):
+    program = [str(compile_c(binary, root / "bench/plant_node.c", tmp_path / "node")), *kind]
+    nodes = (root / "vehicles/six-nodes.toml").read_text()
+    nodes = nodes.replace("[[node]]", f"[[node]]\nprogram = {json.dumps(program)}")
+    plant = compile_c(binary, root / "bench/plant.c", tmp_path / "plant")
+    outputs = json.dumps([f"x{index}" for index in range(12)])
+    (vehicle := tmp_path / "six.toml").write_text(
+        f'{nodes}\n[plant]\nprogram = ["{plant}"]\nstep_ms = 0.1\ninputs = ["u"]\noutputs = {outputs}\n'
+    )
+
+    def fly(*options):
+        run, scenario = tmp_path / "run", root / "scenarios/any-vehicle.toml"
+        kestrel("run", vehicle, scenario, "--duration", 1, *options, "--out", run, status=None)
+        assert failures(run) == []
+        turns = json.loads((run / "summary.json").read_text())["counters"]["wakes"]
+        return turns, (sorted(kestrel("history", run).stdout.splitlines()), plant_log(run))
+
+    turns, outcome = fly()
+    assert outcome == fly("--eager")[1] and outcome[1][-1]["x0"] > 50_000  # 10,000 without any input
+    assert turns < 6 * 10_000 / 3
+
+
+def test_a_write_from_a_callback_that_is_saved_up_acts_from_its_instant(kestrel, tank, environment, tmp_path):
+    opens = 'reacts = False\ndef on_deliver(self, message):\n    self.node.actuate("valve", 1)'
+    arguments = tank.write(opens)
+    arguments[1].write_text(arguments[1].read_text().replace("offset_ms = 100", "offset_ms = 31"))
+    kestrel(*arguments, env=environment)
+    history = kestrel("history", tmp_path / "run", "--node", "heater", "--event", "deliver").stdout
+    opened = json.loads(history.splitlines()[0])["t"] / 1000
+    levels = [row["level"] for row in plant_log(tmp_path / "run")]
+    assert levels == pytest.approx([7 + max(step - opened, 0) for step in range(101)], abs=0.002)
 
 
 def test_a_scenario_holds_or_sets_a_value_for_a_time(tank, tmp_path):
