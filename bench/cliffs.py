@@ -134,9 +134,9 @@ def resume(bench: Bench, seed: int, parts: int) -> float:
     return fly("--resume")[0]
 
 
-def noise(bench: Bench, seed: int, bus: str, rate: float) -> float:
+def noise(bench: Bench, seed: int, bus: str, rate: float, **more: int) -> float:
     faults = [{"kind": "noise", "bus": bus, "frame_error_rate": rate}]
-    return bench.run(shipped("kestrel-9"), {"seed": seed, "fault": faults}, 2)[0]
+    return bench.run(shipped("kestrel-9") | more, {"seed": seed, "fault": faults}, 2)[0]
 
 
 def mission(bench: Bench, seed: int, *more: str) -> float:
@@ -154,6 +154,7 @@ CASES: dict[str, tuple[Callable[[Bench, int], float], str]] = {
     "resume-32": (partial(resume, parts=32), "s"),
     "noise-one-bus": (partial(noise, bus="a", rate=0.3), "s"),
     "noise-both": (partial(noise, bus="both", rate=0.5), "s"),
+    "noise-fd": (partial(noise, bus="a", rate=0.3, data_bitrate=4_000_000), "s"),
     "mission": (mission, "s"),
     "mission-in-process": (lambda bench, seed: mission(bench, seed, "--in-process"), "s"),
 }

@@ -12,7 +12,7 @@ class FdDecoder {
   // The next bit is a start of frame.
   void start() {
     parser_ = can::FdParser::started();
-    frame_ = can::Frame{};
+    frame_ = can::AnyFrame();
   }
 
   // As can::FdParser::push.
@@ -25,6 +25,10 @@ class FdDecoder {
   [[nodiscard]] bool done() const { return parser_.field() == Field::crc_delimiter; }
   // What has been read so far. It says fd() from a recessive FDF on.
   [[nodiscard]] const can::AnyFrame& frame() const { return frame_; }
+  bool operator==(const FdDecoder& other) const {
+    return parser_ == other.parser_ && frame_.flags == other.frame_.flags &&
+           frame_.view().head() == other.frame_.view().head() && frame_.data == other.frame_.data;
+  }
 
  private:
   // SRR and RRS may have either value.

@@ -17,7 +17,7 @@ class GateBank {
     for (NodeId node = 0; node < kMaxNodes; ++node) twins_[node] = only(node);
   }
 
-  // Its slot in a muster may be a twin's. But gates have no twins while a muster runs.
+  // Its slot and seat may be a twin's. But gates have no twins while those matter.
   const Gates& operator[](NodeId node) const { return gates_[head_[node]]; }
   // To change one node's.
   Gates& own(NodeId node) {
@@ -42,18 +42,18 @@ class GateBank {
   // At each bit. Now and then it looks for new twins among those.
   void pair_up(NodeSet nodes) {
     if (++bits_ < next_look_) return;
-    constexpr int kMostTried = 4;
+    constexpr int kMostTried = 6;
     std::array<NodeId, kMostTried> tried{};  // the last that had no earlier twin
     int count = 0;
     bool found = false;
     for_each_node(heads_ & nodes, [&](NodeId node) {
-      if (gates_[node].muster().running() || gates_[node].has_seat()) return;
+      if (gates_[node].answers_for_itself()) return;
       for (int i = 0; i < std::min(count, kMostTried); ++i) {
         if (!(gates_[tried[i]] == gates_[node])) continue;
         found = true;
         return join(tried[i], node);
       }
-      tried[count < kMostTried ? count : 2 + count % 2] = node;
+      tried[count < kMostTried ? count : kMostTried - 1 - count % 2] = node;
       ++count;
     });
     pause_ = found ? kShortestPause : std::min(2 * pause_, kLongestPause);

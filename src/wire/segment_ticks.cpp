@@ -11,10 +11,11 @@ namespace kestrel::wire {
 // Otherwise all its ticks are alike, and the last can stand for them.
 bool Segment::divided() const {
   if (context_.config.every_bit) return true;
-  for (NodeSet rest = members_; rest != 0; rest &= rest - 1) {
-    const NodeId node = first_node(rest);
-    if (taps_.controllers[node].fast() || (media_ != nullptr && media_->gates[node].fast())) return true;
-  }
+  bool fast = chorus_.fast();
+  for_each_node(members_ & ~chorus_.nodes(), [&](NodeId node) { fast |= taps_.controllers[node].fast(); });
+  for_each_node(media_ != nullptr ? media_->gates.heads() & members_ : 0,
+                [&](NodeId head) { fast |= media_->gates[head].fast(); });
+  if (fast) return true;
   return std::ranges::any_of(misreads_, [this](const Misread& misread) {
     return misread.at <= cursor_ && misread.tick != Misread::kEveryTick;
   });
@@ -23,7 +24,8 @@ bool Segment::divided() const {
 void Segment::run_early_ticks(BitResult& bit) {
   for (int tick = 0; tick < last_tick_; ++tick) {
     const NodeSet low = show_tick(tick);
-    for_each_node(members_, [&](NodeId node) {
+    chorus_.tick(taps_, low);
+    for_each_node(members_ & ~chorus_.nodes(), [&](NodeId node) {
       Controller& controller = taps_.controllers[node];
       const can::ErrorState before = controller.state();
       const Outcome outcome = controller.tick(!contains(low, node));
@@ -40,9 +42,10 @@ NodeSet Segment::show_tick(int tick) {
   const BitTime now = cursor_ / bit_time_;
   const Levels levels = drive_media(now, tick);
   NodeSet shown = 0;
-  for_each_node(members_, [&](NodeId node) {
-    if (media_->gates.own(node).tick(contains(levels.sending, node), levels.dominant(node), now))
-      shown |= only(node);
+  GateBank& bank = media_->gates;
+  for_each_node(bank.heads() & members_, [&](NodeId head) {
+    if (bank.shared(head).tick(contains(levels.sending, head), levels.dominant(head), now))
+      shown |= bank.twins(head);
   });
   return shown;
 }
