@@ -21,7 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kPieceBytes = 512 << 10;
 // On the shelf: a folder that is being deleted.
 constexpr std::string_view kCleared = ".cleared-";
 // An answer begins with one of these.

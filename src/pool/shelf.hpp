@@ -12,6 +12,9 @@ namespace kestrel::pool {
 // In a worker's folder. What a task moves there outlasts its job. Its name must begin with "JOB-".
 inline constexpr const char* kShelf = "shelf";
 
+// Of a file, in one answer.
+inline constexpr std::size_t kPieceBytes = 512 << 10;
+
 struct RemoteFolder {
   std::string machine;  // as its heartbeat names it
   std::string path;     // from the worker's folder, on its shelf or among a job's files
