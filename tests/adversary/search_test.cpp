@@ -221,6 +221,22 @@ TEST(Adversary, KeepsWhatWasWithinTheBoundOfARunThatLeavesIt) {
   EXPECT_EQ(run_trial(job, *deployment, {}, budget).worst, verdict.max_removal_within_bound);
 }
 
+TEST(Adversary, PausesMoreComputersInTurnThanMayFailAtOnce) {
+  const auto vehicle = load("six-nodes", 1, 1);
+  const Budget budget{.faults = {1, 1, vehicle::FaultModel::all}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  const Trial calm = run_trial({vehicle, {.duration = 40ms, .faults = {}}}, *deployment, {0}, budget);
+  vehicle::Random random(1, 0);
+  int relays = 0;
+  for (int draw = 0; draw < 1000; ++draw) {
+    const vehicle::Scenario scenario = mutate(vehicle, budget, calm, random);
+    if (std::ranges::count(scenario.faults, vehicle::FaultKind::pause, &vehicle::Fault::kind) < 3) continue;
+    ++relays;
+    EXPECT_GT(run_trial({vehicle, scenario}, *deployment, {0}, budget).worst, 0us);
+  }
+  EXPECT_GT(relays, 2);
+}
+
 TEST(Adversary, BringsAnAbsentComputerBackJustBeforeTheSlowestMessage) {
   const auto vehicle = load("six-nodes", 1, 1);
   const Budget budget{.faults = {0, 0, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
