@@ -232,7 +232,7 @@ TEST(Stall, FollowsItsTable) {
       if (event == 'c') stall.on_call(now);
       if (event == 'b') stall.on_probe(now);
       if (event == 'q') stall.on_question(now);
-      if (event == 't') stall.on_testimony(now);
+      if (event == 't') stall.on_answer(now);
       if (event == 'p') stall.on_progress(now);
       if (event == 'a') stall.on_heirs_anchor();
       if (event == 's') stall.on_heirs_part(now);

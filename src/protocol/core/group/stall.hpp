@@ -71,7 +71,7 @@ class Stall : Planned {
   void on_probe(Nanos at) {
     if (standing_ != 0) on_call(at);
   }
-  void on_testimony(Nanos at) {
+  void on_answer(Nanos at) {  // a testimony or a veto
     if (is_questioned(at)) on_call(at);
   }
 
