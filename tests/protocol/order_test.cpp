@@ -81,6 +81,18 @@ TEST(Chain, AVouchThatWaitedUntilItsLengthCameRoundIsNoSignOfAFork) {
   EXPECT_EQ(log.chain.differing(), 0);
 }
 
+// A babbler's repeat. Readers would not count that computer's assents until its next vouch.
+TEST(Chain, AVouchFromALapBeforeWhatIsConfirmedIsNoSignOfAFork) {
+  Log log;
+  log.admit(kSensor);
+  const can::Frame old = log.vouch(0);
+  for (int i = 0; i < 40; ++i) log.beat();
+  for (const Seat seat : {0, 1}) log.chain.on_vouch(seat, log.vouch(seat));
+  ASSERT_EQ(log.chain.confirmed(), log.chain.length());
+  EXPECT_FALSE(log.chain.on_vouch(0, old));
+  EXPECT_EQ(log.chain.differing(), 0);
+}
+
 // An expected failure, K13. The logs differ in the nonce of one request to join.
 TEST(Chain, StillConfirmsAnotherLogWhoseHashCollides) {
   const auto ask = [](Log& log, std::uint32_t nonce) {
