@@ -106,10 +106,18 @@ can::Frame Assenter::assent() const {
   if (const Length early = strays_ != 0 ? early_length() : 0; early != 0)
     return assent_of(plan, seat, early, chain_.digest(early), false);
   // With fewer computers, a short one that fits by chance would count for too much.
-  const bool is_recent =
-      length_ == dispute_.waited().length && context_.now < confirmed_at_ + plan.timing.confirm / 2;
-  return plan.majority() > 2 && is_recent ? short_assent_of(plan, seat, chain_.digest(length_))
-                                          : assent_of(plan, seat, length_, chain_.digest(length_));
+  return plan.majority() > 2 && is_of_last_round()
+             ? short_assent_of(plan, seat, chain_.digest(dispute_.waited().length))
+             : assent_of(plan, seat, length_, chain_.digest(length_));
+}
+
+// That is recent, and has confirmed no data that its assent is not for.
+bool Assenter::is_of_last_round() const {
+  const Dispute::Round& round = dispute_.waited();
+  if (length_ == round.length) return context_.now < confirmed_at_ + context_.timing.confirm / 2;
+  return length_ < round.length && dispute_.last_data(length_, round.length) == length_ &&
+         context_.now >= round.confirmed_at + context_.timing.reaction &&
+         context_.now < round.confirmed_at + context_.timing.confirm / 2;
 }
 
 void Assenter::fill(bool fills) {

@@ -56,6 +56,7 @@ class Assenter {
   [[nodiscard]] Nanos denied_by() const { return read_backs_.heard_at() + context_.plan.answer_time(); }
   [[nodiscard]] bool is_own_proof() const;
   [[nodiscard]] Length early_length() const;
+  [[nodiscard]] bool is_of_last_round() const;
   [[nodiscard]] can::Frame assent() const;
   void fill(bool fills);
 
