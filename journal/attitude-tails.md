@@ -29,7 +29,7 @@ With one bus out and the unused seed 7711, 6 of 64 climbs are late at 377cd002: 
 Those two led to the table's rows on the babbled vouch and the 48 nodes.
 
 At 1a8d1f1b, with the unused seed 8123, again 6 of 64 are late: four by under 0.08 ms, and two at 3.54 and 21.4 ms. **So the goal is still missed.** In the slowest, brief cuts of two computers fork the logs, which takes a carry.
-The build before those two cures takes as long on both, which are in [the leads](../experiments/leads/README.md).
+The build before those two cures takes as long on both, which [were cured later](a-majority-never-waits.md).
 In the whole bound, with seed 8124, there was time for 16 of the 64 climbs. Of those, 13 are late and 2 over 5 ms, and the slowest takes 7.62 ms. None of them is traced.
 
 ## Left

@@ -21,8 +21,10 @@ REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "ti
 BUGS = {
     "accepts-behind-a-snapshot": ([ACCEPT], []),
     "babbler-claims-a-cable": ([*PUT_OUT, *RESTART], []),
+    "babbler-forks-its-own-log": (HELD_UP, PUT_OUT),
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
     "bus-off-computer-delays-its-removal": ([REMOVAL], []),
+    "failed-node-claims-a-cable": (["membership/correct-removed"], [*PUT_OUT, *HELD_UP]),
     "failing-musters-hold-attitude": (HELD_UP, []),
     "faults-on-a-nearly-full-bus": (LATE, []),
     "fd-plan-does-not-fit": (LATE, []),
@@ -58,6 +60,7 @@ BUGS = {
     "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "time-source-dies-at-a-founding": ([REJOIN], []),
+    "vetoes-crowd-out-a-carrys-calls": (PUT_OUT, []),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),
 }

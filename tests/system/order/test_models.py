@@ -6,6 +6,7 @@ import pytest
 from models.carrying import carrying
 from models.counts import counts, rations
 from models.eras import eras
+from models.shyness import shyness
 from models.upholding import upholding
 from models.vouching import vouching
 
@@ -22,6 +23,7 @@ ADMISSIONS = [
     "the carrier's stand is newer too",
     "a stand covers every vouch",
 ]
+SHOWS = ["show before standing", "no doubt of a log that has a vouch"]
 READINGS = ["senders uphold what is carried", "no data before the carry", "data is void until the release"]
 LAPS = ["the lap outlasts the babbler's memory", "a sender stays within a lap of its confirmed log"]
 # A model, its size, and the rules that it needs at that size.
@@ -30,6 +32,8 @@ SEARCHES: list[tuple] = [
     (vouching, (5, 2, 1), []),
     (carrying, (3, 1, 2, 0, 0), FORKS + TERMS),
     (carrying, (3, 0, 3, 0, 0), []),
+    (shyness, (3,), SHOWS[:1]),
+    (shyness, (5,), SHOWS),
     (upholding, (3, 3), READINGS),
     (upholding, (5, 2), READINGS),
     (eras, (3, 2, 2), ["founding names nonces", "blank is no quorum", "stated limit"]),
