@@ -36,14 +36,16 @@ bool adapters_have_room(const vehicle::Vehicle& vehicle, const protocol::core::P
   const auto fits = [&](const vehicle::MessageClass& one) {
     std::vector<double> load(vehicle.nodes.size());
     std::vector<Nanos> backlog(vehicle.nodes.size());
+    Nanos on_the_bus{};  // every node's, since they may all be released together
     for (std::size_t id = 0; const vehicle::Stream& stream : vehicle.streams) {
       const protocol::core::StreamPlan& s = plan.streams[id++];
       if (stream.retired || s.deadline > one.deadline) continue;
       const Nanos release = stream.burst * s.parts * round_trip(vehicle);
       load[s.sender] += Seconds(release) / gap_of(stream);
       backlog[s.sender] += releases_in(stream, one.deadline) * release;
+      on_the_bus += releases_in(stream, one.deadline) * stream.burst * s.parts * plan.timing.frame;
     }
-    const Nanos most = std::ranges::max(backlog);
+    const Nanos most = std::ranges::max(backlog) + on_the_bus;
     return std::ranges::max(load) < kMostLoad &&
            (most == Nanos{0} || most + kUnitsToConfirm * timeout_unit(vehicle) <= one.deadline);
   };

@@ -12,7 +12,7 @@ Nanos round_trip(const vehicle::Vehicle& vehicle);
 
 // The share of its adapter's time that a node's streams take, on an idle bus.
 double adapter_load(const vehicle::Vehicle& vehicle, NodeId node);
-// That plan's messages leave each adapter most of its time, on average and within each deadline.
+// That plan's messages leave each adapter and the bus time to spare, on average and within each deadline.
 bool adapters_have_room(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan);
 
 protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle);

@@ -99,3 +99,13 @@ def test_a_stored_run_of_the_veto_loses_nothing_with_consent(simulate, tmp_path,
     assert not [
         check for check in failures_in(tmp_path / "run") if check.startswith(("agreement", "durability"))
     ]
+
+
+@pytest.mark.parametrize("sensors, rule", [(1, "consent"), (12, "veto")])
+def test_stock_nodes_that_release_together_keep_their_deadlines(simulate, analysis, tmp_path, sensors, rule):
+    nodes = [f"s{n}" for n in range(sensors)]
+    streams = [stream(f"{node}.{n}", node, 250, offset_ms=0) for node in nodes for n in range(4)]
+    vehicle = write_vehicle(tmp_path, COMPUTERS, nodes, *streams, head=f"bitrate = 250_000\n{STOCK}")
+    vehicle.write_text(vehicle.read_text().replace("control = 10", "control = 52"))
+    assert analysis(vehicle)["wrong_bytes"]["rule"] == rule
+    assert simulate(vehicle, "--duration", 1)["late"] == 0
