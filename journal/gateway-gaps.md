@@ -45,3 +45,5 @@ A gateway reported every frame that it had given up, unless the sum of their has
 - A babble with a second fault is counted twice or a little more, since the sums then differ.
 - A gateway that returns after the other's crash counts what the other had passed on.
 - A full queue is guessed at if no other gateway heard its frames, or if frames of no stream were among them.
+
+Its rules for absences lost frames untold, and [a later design](gateway-doubts.md) has replaced them. The sweep has other options since then.

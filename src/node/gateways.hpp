@@ -1,36 +1,27 @@
 // A node's application behind a Gateway for each of the node's segments, for hosts that have a heap.
 #pragma once
 
-#include <list>
+#include <memory>
 #include <vector>
 
-#include "node/gateway.hpp"
+#include "node/application.hpp"
+#include "node/segment_mailbox.hpp"
 
 namespace kestrel::node {
 
 class Gateways {
  public:
-  Gateways(const vehicle::Vehicle& vehicle, NodeId node, SegmentControllers& controllers, Application& own)
-      : front_(&own) {
-    for (SegmentId id = 0; const vehicle::Segment& segment : vehicle.segments) {
-      if (segment.station_of(node))
-        front_ =
-            &gateways_.emplace_back(vehicle, id, controllers, slots_.emplace_back(segment.mappings.size()),
-                                    *front_, frames_.emplace_back(Gateway::frames_for(vehicle, id)),
-                                    commands_.emplace_back(Gateway::commands_for(vehicle, id)));
-      ++id;
-    }
-  }
+  Gateways(const vehicle::Vehicle& vehicle, NodeId node, SegmentControllers& controllers, Application& own);
+  ~Gateways();
 
   // What the host is to run. On any other node, that is its own application.
   [[nodiscard]] Application& front() const { return *front_; }
 
  private:
+  struct WithRoom;
+
   Application* front_;
-  std::list<std::vector<Gateway::Slot>> slots_;
-  std::list<std::vector<Gateway::Frame>> frames_;
-  std::list<std::vector<Gateway::Command>> commands_;
-  std::list<Gateway> gateways_;
+  std::vector<std::unique_ptr<WithRoom>> gateways_;
 };
 
 }  // namespace kestrel::node

@@ -3,12 +3,17 @@
 // Nothing shows whose frames a full receive queue has lost, so this gateway can only guess at each stream's
 // share. The other has usually heard them, and passes them on or counts them exactly. So the guesses wait,
 // and each frame that the log accounts for is taken off the controller's count. They become gaps only if some
-// of that is left. The frames of an absence for which the other answers wait likewise, in case it was deaf.
+// of that is left. Frames that this gateway has missed later explain nothing.
 #pragma once
 
 #include "node/gateway_slot.hpp"
 
 namespace kestrel::node {
+
+// A frame may wait for one of every stream.
+inline Nanos longest_wait_on(const vehicle::Segment& segment) {
+  return std::ssize(segment.mappings) * can::worst_bits(8, true) * segment.bit_time();
+}
 
 class Guesses {
  public:
@@ -22,28 +27,30 @@ class Guesses {
       guess(frames_lost_in(event), arrived);
     if (event.kind == can::EventKind::received || event.kind == can::EventKind::overrun) heard_at_ = arrived;
   }
-  void add(std::uint16_t lane, std::uint32_t count, Nanos now) {
-    slots_[lane].guessed += count;
-    unexplained_ = std::max<std::int64_t>(unexplained_, 0) + count;
-    if (count != 0) waits_since_ = now;
+  [[nodiscard]] bool is_waiting() const { return waits_since_ != kNever; }
+  // The other gateway has passed on a frame of that stream which this one has not heard.
+  void on_reading(std::uint16_t lane, Nanos now) {
+    if (slots_[lane].readings.passed_at() < full_.until) explain(lane, 1, now);
   }
-  // The other gateway has passed on or counted so many frames of that stream, which this one has not heard.
-  void on_readings(std::uint16_t lane, std::uint32_t count, Nanos now) {
-    slots_[lane].guessed -= std::min(slots_[lane].guessed, count);
-    on_frames(count, now);
+  // It has counted so many.
+  void on_gap(std::uint16_t lane, std::uint32_t count, Nanos now) {
+    const std::uint32_t later = is_waiting() ? slots_[lane].readings.hearing.missed_after(full_) : 0;
+    explain(lane, count - std::min(count, later), now);
   }
-  // Likewise, of any kind.
+  // So many frames of any kind are accounted for.
   void on_frames(std::uint32_t count, Nanos now) {
     unexplained_ -= count;
     if (count != 0 && waits_since_ != kNever) waits_since_ = now;
   }
   // Call again at the time that it returns.
-  Nanos act(Nanos now, const Standing& standing) {
+  Nanos act(const Standing& standing, bool member) {
+    have_stopped_ = standing.run_ends != kNever;
     if (waits_since_ == kNever && standing.caught_up) unexplained_ = 0;
     if (waits_since_ == kNever || !standing.caught_up) return kNever;
+    has_outlasted_ |= member && standing.sure;
     const Nanos due = std::min(waits_since_ + kIntervalsForTheOther * vehicle_.hardware.report_interval(),
                                standing.run_ends);
-    if (unexplained_ > 0 && standing.paired && due > now) return due;
+    if (unexplained_ > 0 && standing.paired && !standing.going && due > standing.now) return due;
     settle();
     return kNever;
   }
@@ -52,26 +59,37 @@ class Guesses {
     const std::int64_t most = is_counted_ || unexplained_ <= 0 ? unexplained_ : SegmentReport::kMostCounted;
     for (GatewaySlot& slot : slots_) {
       const auto count = std::min<std::int64_t>(std::exchange(slot.guessed, 0), most);
-      if (count > 0) slot.readings.lost.add_unknown(static_cast<std::uint32_t>(count));
+      if (count <= 0) continue;
+      const LossCount guess = LossCount::unknown(static_cast<std::uint32_t>(count), full_.from);
+      has_outlasted_ ? slot.readings.lost.add_own(guess) : slot.readings.lost.add(guess);
     }
     unexplained_ = 0;
     waits_since_ = kNever;
     is_counted_ = true;
+    has_outlasted_ = false;
   }
 
  private:
+  void explain(std::uint16_t lane, std::uint32_t count, Nanos now) {
+    slots_[lane].guessed -= std::min(slots_[lane].guessed, count);
+    on_frames(count, now);
+  }
   [[nodiscard]] std::int64_t most_sent(std::uint16_t lane, Nanos until) const;
   void guess(std::uint32_t lost, Nanos arrived);
+  void presume(std::uint32_t lost, Stretch full);
 
   const vehicle::Vehicle& vehicle_;
   const vehicle::Segment& segment_;
   std::span<GatewaySlot> slots_;
   Nanos lateness_;
   Nanos heard_at_ = kLongAgo;
+  Stretch full_{kLongAgo, kLongAgo};  // its queue, from the first of the guesses that wait to the last
   Nanos waits_since_ = kNever;
   // After a stall the log's news come before the overrun's, so this may be negative until it has caught up.
   std::int64_t unexplained_ = 0;
-  bool is_counted_ = true;  // otherwise the controller has said only that it has lost one at least
+  bool is_counted_ = true;      // otherwise the controller has said only that it has lost one at least
+  bool have_stopped_ = false;   // the devices
+  bool has_outlasted_ = false;  // its membership has outlasted the stall, which is thus no part of an absence
 };
 
 // Of one stream, since the last frame that it has heard of any: at the declared pace, or back to back if the
@@ -83,8 +101,7 @@ inline std::int64_t Guesses::most_sent(std::uint16_t lane, Nanos until) const {
   if (mapping.command && segment_.gateways.size() == 1) return 0;  // its own frames take no room
   if (readings.thinned_at() >= heard_at_ - readings.gap())
     return (until - heard_at_) / (can::unstuffed_bits(stream.bytes) * segment_.bit_time()) + 1;
-  // A frame may have waited for one of every stream, and the next for none.
-  const Nanos wait = std::ssize(slots_) * can::worst_bits(8, true) * segment_.bit_time();
+  const Nanos wait = longest_wait_on(segment_);  // of one frame, while the next had none
   const auto most_since = [&](Nanos since) -> std::int64_t {
     return ((until - since + stream.jitter + wait + lateness_) / readings.gap() + 1) * stream.burst;
   };
@@ -106,9 +123,21 @@ inline void Guesses::guess(std::uint32_t lost, Nanos arrived) {
     const std::int64_t count = lost == 0 ? most : std::min<std::int64_t>(most, lost);
     if (count > 0) slots_[lane].guessed += static_cast<std::uint32_t>(count);
   }
+  if (has_heard && !have_stopped_) presume(lost, {heard_at_, arrived});
   unexplained_ += std::max(lost, std::uint32_t{1});
   is_counted_ &= lost != 0;
+  full_ = {is_waiting() ? full_.from : has_heard ? heard_at_ : arrived, arrived};
   waits_since_ = arrived;
+}
+
+// If the stall has cost it its membership, the log cannot show which of those frames the other gateway has
+// missed. That one's silences can, provided that the controller's count shows that no device has stopped.
+inline void Guesses::presume(std::uint32_t lost, Stretch full) {
+  std::int64_t least = 0;
+  for (const GatewaySlot& slot : slots_)
+    least += std::max<std::int64_t>(slot.readings.hearing.due_in(full), 1) - 1;
+  if (lost != 0 && lost < least) return;
+  for (GatewaySlot& slot : slots_) slot.readings.hearing.presume(full);
 }
 
 }  // namespace kestrel::node

@@ -48,6 +48,15 @@ class SegmentReader {
   SegmentReport take(const SegmentReport& wished, const Standing& standing, Nanos now);
   // `absent`: it has been out of the group since it submitted that.
   void on_refused(const SegmentReport& report, bool absent);
+  // It has stood down while that was under way.
+  void on_unseen(const SegmentReport& report) {
+    report.for_each_gap(
+        [&](std::uint16_t lane, std::uint32_t) { slots_[lane].unseen_telling = slots_[lane].telling; });
+  }
+  void on_unseen_accepted() {
+    for (GatewaySlot& slot : slots_) slot.unseen_telling = {};
+  }
+  void on_reading_accepted(std::uint16_t lane, Serial n) { slots_[lane].on_outcome(n); }
   void on_reading_refused(std::uint16_t lane, Serial n);
   // It may or may not have been delivered.
   void on_reading_unknown(std::uint16_t lane, Serial n);
@@ -82,7 +91,6 @@ class SegmentReader {
   }
   void match_deliveries(Nanos now);
   void on_others_gaps(const SegmentReport& report, Nanos now);
-  void on_absence(const SegmentReport& report, bool own, Nanos now);
   void set_aside(GatewaySlot& slot);
   [[nodiscard]] Wish wish_for(std::uint16_t lane, const Standing& standing) const;
   [[nodiscard]] Wish gap_of(std::uint16_t lane, const Standing& standing) const;
@@ -112,7 +120,7 @@ inline SegmentReader::SegmentReader(const vehicle::Vehicle& vehicle, SegmentId i
       slots_(slots),
       lateness_(kLatenessBits * vehicle.bit_time() +
                 (vehicle.hardware.is_stock() ? vehicle.hardware.reaction : Nanos{0})),
-      absence_(vehicle, id),
+      absence_(vehicle, id, slots),
       guesses_(vehicle, id, slots, lateness_) {
   // The device's crystal may be fast, and this one slow.
   const int two_drifts_ppm = static_cast<int>(2 * vehicle.hardware.clock_ppm) + 1;
@@ -120,6 +128,7 @@ inline SegmentReader::SegmentReader(const vehicle::Vehicle& vehicle, SegmentId i
     const vehicle::Stream& stream = vehicle.streams[mapping.stream];
     const Nanos gap = stream.min_gap.value_or(stream.period);
     const std::size_t count = std::min(frames_for(vehicle, mapping), frames.size());
+    slots_[lane].readings.hearing.set_up(stream.period, stream.jitter, longest_wait_on(segment_));
     slots_[lane++].readings.set_up(frames.first(count), gap - gap / 1000 * two_drifts_ppm / 1000);
     frames = frames.subspan(count);
   }
@@ -146,7 +155,7 @@ inline void SegmentReader::on_joining(Nanos log_time, bool junior, bool paired, 
 // It has missed what the log says of those frames.
 inline void SegmentReader::set_aside(GatewaySlot& slot) {
   slot.readings.lose_before(absence_.joined_at());
-  slot.absent.add(slot.readings.lost.take_all_but_own());
+  slot.in_doubt.add(slot.readings.lost.take_all_but_own());
 }
 
 inline void SegmentReader::set_reader(bool reads) {
@@ -162,11 +171,7 @@ inline void SegmentReader::stand_down(Nanos last_delivery, bool paired) {
   absence_.on_standing_down(passed_until, paired);
   member_ = false;
   set_reader(false);
-  for (GatewaySlot& slot : slots_) {
-    if (!absence_.is_open()) slot.absent = {};
-    slot.unseen = std::exchange(slot.under_way, 0);
-    slot.first_of_membership = slot.next_serial;
-  }
+  for (GatewaySlot& slot : slots_) slot.stand_down();
 }
 
 inline void SegmentReader::on_reading(Position position, std::uint16_t lane, const Entry& reading, bool own,
@@ -174,7 +179,12 @@ inline void SegmentReader::on_reading(Position position, std::uint16_t lane, con
   GatewaySlot& slot = slots_[lane];
   slot.delivered_at = position;
   if (asked_ == lane) asked_.reset();
-  if (own) return void(slot.under_way = std::max(slot.under_way - 1, 0));
+  if (own) {
+    slot.under_way.count = std::max(slot.under_way.count - 1, 0);
+    if (const ReadingLane::Frame* oldest = slot.readings.taken(slot.under_way.count))
+      slot.under_way.since = oldest->arrived;
+    return;
+  }
   if (unmatched_count_ == unmatched_.size()) match_deliveries(now);
   unmatched_[unmatched_count_++] = {reading.data, lane};
 }
@@ -182,7 +192,7 @@ inline void SegmentReader::on_reading(Position position, std::uint16_t lane, con
 inline void SegmentReader::on_report(Position position, const SegmentReport& report, bool own, bool paired,
                                      Nanos log_time) {
   using enum SegmentReport::Kind;
-  if (report.kind == absence) return on_absence(report, own, log_time);
+  if (report.is_of_absences()) return absence_.on_report(report, own, log_time);
   GatewaySlot& slot = slots_[report.lane];
   const bool by_standby = own != reads_;
   if (!own) on_others_gaps(report, log_time);
@@ -194,7 +204,7 @@ inline void SegmentReader::on_report(Position position, const SegmentReport& rep
     const auto delivered = static_cast<int>(std::ranges::count(unmatched(), report.lane, &Delivery::lane));
     const int held = reads_ ? slot.readings.size() - (slot.readings.newest_at() >= until ? 1 : 0)
                             : slot.readings.count_before(until);
-    audit_ = {position, until, report.lane, held + slot.under_way - delivered};
+    audit_ = {position, until, report.lane, held + slot.under_way.count - delivered};
     slot.readings.on_audited(0, until);
   }
   if (report.kind == backlog && audit_ && audit_->position == report.through) {
@@ -208,31 +218,18 @@ inline void SegmentReader::on_report(Position position, const SegmentReport& rep
 // A shared report has no room for sums, so nothing shows that it is of the frames that this one has lost.
 inline void SegmentReader::on_others_gaps(const SegmentReport& report, Nanos now) {
   report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
-    guesses_.on_readings(lane, count, now);
+    guesses_.on_gap(lane, count, now);
     if (report.kind == SegmentReport::Kind::gaps) return;
     slots_[lane].readings.lost.on_accounted(report.sum);
     told_ = lane;
   });
 }
 
-inline void SegmentReader::on_absence(const SegmentReport& report, bool own, Nanos now) {
-  const std::optional<Absence::Vacancy> vacancy = absence_.on_report(report, own);
-  for (std::uint16_t lane = 0; vacancy && lane < slots_.size(); ++lane) {
-    GatewaySlot& slot = slots_[lane];
-    if (absence_.answers()) {
-      slot.absent.take(slot.readings.heard_between(vacancy->until, absence_.joined_at()));
-    } else {
-      guesses_.add(lane, slot.absent.take(slot.readings.heard_between(vacancy->from, vacancy->until)).count(),
-                   now);
-    }
-  }
-}
-
 inline void SegmentReader::match_deliveries(Nanos now) {
   for (const auto& [data, lane] : unmatched()) {
     GatewaySlot& slot = slots_[lane];
     if (slot.readings.on_delivery(data, now)) continue;
-    guesses_.on_readings(lane, 1, now);
+    guesses_.on_reading(lane, now);
     if (slot.has_refused) slot.lost_since = now;  // the other is passing those on
   }
   unmatched_count_ = 0;
@@ -250,13 +247,14 @@ inline void SegmentReader::on_caught_up(Nanos now) {
 inline Wish SegmentReader::wish(const Standing& standing) const {
   using enum SegmentReport::Kind;
   if (!standing.caught_up) return {};
-  if (gives_up_ && std::ranges::all_of(slots_, [](const GatewaySlot& slot) { return slot.under_way == 0; }))
+  // A leaver has few reports left, and the view without it will hand the job over anyway.
+  if (gives_up_ && std::ranges::all_of(slots_, [&](const GatewaySlot& slot) {
+        return slot.under_way.count == 0 &&
+               (!standing.going || basis_ != Basis::log || slot.readings.lost.count() == 0);
+      }))
     return {{.kind = gap, .yields = true}, kLongAgo};
-  const auto has_absent = [](const GatewaySlot& slot) { return slot.absent.count() != 0; };
-  Wish first;
-  if (basis_ == Basis::log)
-    first = absence_.wish(standing, absence_.is_open() && std::ranges::any_of(slots_, has_absent));
-  if (reads_ && audit_ && first.from == kNever) {
+  Wish first = basis_ == Basis::log ? absence_.wish(standing, guesses_.is_waiting()) : Wish{};
+  if (reads_ && audit_ && audit_->until < first.from) {
     const auto count = static_cast<std::uint32_t>(std::max(audit_->backlog, 0));
     first = {{.kind = backlog, .through = audit_->position, .lane = audit_->lane, .count = count},
              audit_->until};
@@ -305,8 +303,10 @@ inline SegmentReport SegmentReader::take(const SegmentReport& wished, const Stan
   const auto owed =
       std::ranges::count_if(slots_, [](const GatewaySlot& slot) { return slot.readings.lost.count() != 0; });
   SegmentReport report = wished;
-  if (owed * vehicle_.report_gap(segment_) > kIntervalsForSingleGaps * vehicle_.hardware.report_interval() &&
-      owed > SegmentReport::kSharers) {
+  const bool are_many =
+      owed * vehicle_.report_gap(segment_) > kIntervalsForSingleGaps * vehicle_.hardware.report_interval() &&
+      owed > SegmentReport::kSharers;
+  if (are_many || standing.going) {
     const std::size_t first = wished.lane - wished.lane % SegmentReport::kSharers;
     SegmentReport::Counts counts{};
     for (std::size_t lane = first; std::uint32_t & count : counts) count = due_count(lane++);
@@ -322,25 +322,27 @@ inline SegmentReport SegmentReader::take(const SegmentReport& wished, const Stan
 }
 
 inline void SegmentReader::on_refused(const SegmentReport& report, bool absent) {
-  report.for_each_gap([&](std::uint16_t lane, std::uint32_t count) {
+  report.for_each_gap([&](std::uint16_t lane, std::uint32_t) {
     GatewaySlot& slot = slots_[lane];
-    absent ? slot.absent.add_unknown(count) : slot.readings.lost.add(slot.telling);
+    absent ? slot.take_back_unseen_gap() : slot.readings.lost.add(slot.telling);
   });
 }
 
 inline void SegmentReader::on_reading_refused(std::uint16_t lane, Serial n) {
   GatewaySlot& slot = slots_[lane];
-  if (slot.is_of_the_past(n) || slot.under_way == 0) return on_reading_unknown(lane, n);
-  --slot.under_way;
-  slot.readings.lose_taken(slot.next_serial - n);
+  if (slot.is_of_the_past(n) || slot.under_way.count == 0) return on_reading_unknown(lane, n);
+  --slot.under_way.count;
+  const ReadingLane::Frame* frame = slot.readings.taken(slot.next_serial - n);
+  frame != nullptr ? slot.readings.lost.add(frame->data, frame->arrived)
+                   : slot.readings.lost.add(LossCount::unknown(1, slot.under_way.since));
   slot.has_refused = true;
+  slot.on_outcome(n);
 }
 
 inline void SegmentReader::on_reading_unknown(std::uint16_t lane, Serial n) {
   GatewaySlot& slot = slots_[lane];
-  if (!slot.is_of_the_past(n) || slot.unseen == 0) return;
-  --slot.unseen;
-  slot.absent.add_unknown(1);
+  if (slot.is_of_the_past(n)) slot.give_up_unseen(1);
+  slot.on_outcome(n);
 }
 
 inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
@@ -362,17 +364,14 @@ inline void SegmentReader::on_segment(const can::Event& event, Nanos arrived) {
 inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
   const Nanos now = host.own_time();
   const bool is_ready = reads_ && standing.caught_up;
-  if (is_ready && asked_) gives_up_ |= slots_[*asked_].readings.size() == 0 && slots_[*asked_].under_way == 0;
+  if (is_ready && asked_)
+    gives_up_ |= slots_[*asked_].readings.size() == 0 && slots_[*asked_].under_way.count == 0;
   gives_up_ &= standing.paired;
-  Nanos next = guesses_.act(now, standing);
-  const Nanos absence_ends = member_ && basis_ == Basis::log ? absence_.act(now, standing) : kNever;
+  Nanos next = guesses_.act(standing, member_);
+  if (member_ && basis_ == Basis::log) next = std::min(next, absence_.act(standing));
   for (std::size_t lane = 0; GatewaySlot & slot : slots_) {
     const StreamId stream = segment_.mappings[lane++].stream;
     ReadingLane& readings = slot.readings;
-    if (slot.absent.count() != 0) {
-      if (absence_.answers()) readings.lost.add_own(std::exchange(slot.absent, {}));
-      next = std::min(next, absence_ends);
-    }
     // No later delivery has shown what became of those.
     const Nanos doubts_end = readings.doubted_since() + vehicle_.hardware.report_interval();
     doubts_end <= now ? readings.lose_doubted() : void(next = std::min(next, doubts_end));
@@ -383,7 +382,8 @@ inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
         const can::Bytes data = readings.take(now, lateness_, vehicle_.hardware.deadline_recovery());
         const StreamId own = segment_.gateways[0] == host.self() ? stream : stream - 1;
         slot.next_serial = host.submit(own, std::span(data).first(vehicle_.streams[stream].bytes)) + 1;
-        ++slot.under_way;
+        ++slot.open;
+        if (slot.under_way.count++ == 0) slot.under_way.since = readings.passed_at();
         submitted_at_ = now;
       }
       next = std::min(next, std::max(readings.due(), standing.holds_back ? now + kLookAgain : kLongAgo));

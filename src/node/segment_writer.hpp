@@ -66,7 +66,8 @@ class SegmentWriter {
   // It is to yield as soon as it can.
   void shed() { gives_up_ = writes_; }
 
-  // How many commands have been told as written, since the last call, whose frames it has not heard.
+  // How many commands have been told as written, since the last call, whose frames a full queue may have
+  // lost.
   std::uint32_t take_unheard() { return std::exchange(unheard_, 0); }
 
   void on_segment(const can::Event& event, Nanos now);
@@ -134,6 +135,7 @@ class SegmentWriter {
   Nanos quiet_at_ = kLongAgo;        // until then the other gateway may still be writing
   Nanos restores_until_ = kLongAgo;  // the set point in the mailbox
   Nanos run_ends_ = kNever;
+  Nanos overrun_at_ = kLongAgo;
   std::uint32_t unheard_ = 0;
   bool logged_ = true;
   bool writes_ = false;
@@ -284,6 +286,7 @@ inline void SegmentWriter::on_refused() {
 }
 
 inline void SegmentWriter::on_segment(const can::Event& event, Nanos now) {
+  if (event.kind == can::EventKind::overrun) overrun_at_ = now;
   take(mailbox_.on_event(event, now));
   if (event.kind == can::EventKind::received) hear(event.frame, now);
 }
@@ -332,7 +335,7 @@ inline Nanos SegmentWriter::act(Nanos now, const Standing& standing) {
   if (standing.caught_up && logged_) {
     for (const Command& one : commands()) {
       if (one.position > told_) break;
-      unheard_ += one.fate ? 0 : 1;
+      unheard_ += one.fate || one.given > overrun_at_ + vehicle_.bound.removal ? 0 : 1;
     }
     forget_through(told_);
   }

@@ -195,6 +195,13 @@ void Gateways::take_first(Segment& segment, const Delivered& delivered, bool is_
   if (!keeps_log_ || !plan.has_report(entry.stream)) return;
   tells_ = true;
   const auto report = vehicle::SegmentReport::from(entry.data, position);
+  if (report.is_of_absences()) {
+    using enum vehicle::SegmentReport::Kind;
+    const std::size_t by = entry.stream - plan.reports;
+    segment.absence_at = at;
+    if (report.kind == absence) segment.gateways.at(by).asked_at = at;
+    if (report.kind == covered) segment.gateways.at(segment.gateways.size() - 1 - by).asked_at = kNever;
+  }
   if (report.has_fate()) settle(segment, report.through, report.fate(), delivered);
   report.for_each_gap([&, at = at](std::size_t lane, std::uint32_t count) {
     if (lane < plan.mappings.size()) take_gap(segment, plan.mappings[lane].stream, count, at);
@@ -211,6 +218,7 @@ void Gateways::take_at_gateways(Segment& segment, const Delivered& delivered) {
     Gateway& gateway = segment.gateways[station];
     if (entry.is_view() && contains(entry.members(), node) && !context_->situation.has_just_crashed(node))
       gateway.member_since = std::min(gateway.member_since, position == 0 ? kLongAgo : at);
+    gateway.first_joined = std::min(gateway.first_joined, gateway.member_since);
     if (entry.late && plan.has_report(entry.stream)) segment.outage.add(segment.silenced_at = at);
     if (mapping == nullptr || !mapping->command) continue;
     const auto tally =

@@ -55,6 +55,14 @@ class Gateways {
 
     KESTREL_SAVED(data, queued, at, heard_by, witnesses, sent, judged, has_twin, came_round);
   };
+  // Lost frames that a gateway can tell of only later: it was out of the group, or its queue was full.
+  struct Debt {
+    std::int64_t frames = 0;
+    Nanos oldest{};
+    Nanos newest{};
+
+    KESTREL_SAVED(frames, oldest, newest);
+  };
   // One device's stream.
   struct Readings {
     std::deque<Frame> pending{};  // newer than the last that was delivered
@@ -73,9 +81,10 @@ class Gateways {
     Nanos prompt_at{};           // a frame was last submitted at once
     std::int64_t countable = 0;  // how many more gaps may count: two for each frame that is not delivered
     bool overflowed = false;
+    std::array<Debt, 2> debts{};  // by station
 
     KESTREL_SAVED(pending, passed, skipped, gaps, last_lost, submitted_at, turn, too_fast_at, no_room_at,
-                  delivered_at, emptied_at, prompt_at, countable, overflowed, last_turn, last_station);
+                  delivered_at, emptied_at, prompt_at, countable, overflowed, last_turn, last_station, debts);
   };
   // A command without a fate.
   struct Command {
@@ -145,8 +154,10 @@ class Gateways {
     int stalled_frames = 0;
     Trouble cut{};  // of its link to the segment
     bool going = false;
+    Nanos first_joined = kNever;  // in this life
+    Nanos asked_at = kNever;      // it has reported an absence, which the other has yet to cover
 
-    KESTREL_SAVED(member_since, stalled_until, stalled_frames, cut, going);
+    KESTREL_SAVED(member_since, stalled_until, stalled_frames, cut, going, first_joined, asked_at);
   };
   using Key = std::pair<std::uint64_t, can::Bytes>;
   struct Segment {
@@ -173,10 +184,11 @@ class Gateways {
     std::map<NodeId, record::Position> senders{};  // of commands: the next position that each delivers
     Nanos unserved_since = kNever;
     Nanos unknowable_at = kLongAgo;  // frames were lost that no gateway can count exactly
+    Nanos absence_at = kLongAgo;     // the gateways last spoke of one
 
     KESTREL_SAVED(id, gateways, readings, commands, tallies, set_points, newest_written, cable_fault, outage,
                   errors, crashed_at, refused_at, silenced_at, busy, idle_since, forgotten_at, burst_frames,
-                  ended_at, served, unseen, senders, unserved_since, unknowable_at);
+                  ended_at, served, unseen, senders, unserved_since, unknowable_at, absence_at);
   };
 
   void start_afresh();
@@ -220,6 +232,10 @@ class Gateways {
   void note_unknowable(Segment& segment, Nanos now) const;
   void judge_readings(Segment& segment, bool at_end);
   void judge_loss(Segment& segment, StreamId stream, const Frame& frame, bool is_stuck);
+  [[nodiscard]] std::optional<NodeId> debtor_of(const Segment& segment, StreamId stream,
+                                                const Frame& frame) const;
+  void judge_debts(Segment& segment, StreamId stream, Nanos until);
+  static void spend_gaps_before(Readings& readings, Nanos at);
 
   // In gateways_commands.cpp.
   static Key key_of(const can::Frame& frame);

@@ -195,7 +195,7 @@ bool Gateways::has_twin(const Readings& readings, StreamId stream, const Frame& 
 }
 
 // A gateway must estimate what no member's software has seen: if it stalls with no other there to hear, or if
-// it has been out of the group and the other cannot tell it where the log's readings stop.
+// it has been out of the group and the other cannot tell it what the log has of that time.
 void Gateways::note_unknowable(Segment& segment, Nanos now) const {
   const Nanos lately = now - context_->vehicle.hardware.deadline_recovery();
   const auto has_stalled = [&](const Gateway& one) { return one.stalled_until >= lately; };
@@ -213,7 +213,13 @@ void Gateways::note_unknowable(Segment& segment, Nanos now) const {
                           (now > segment.unserved_since + 3 * context_->vehicle.hardware.report_interval() ||
                            now >= segment.ended_at);
   const bool has_forgotten = segment.unserved_since != kNever && segment.crashed_at != kLongAgo;
-  if (lacks_word || has_forgotten || (!is_watched && std::ranges::any_of(gateways, has_stalled)))
+  const auto is_unanswered = [&](const Gateway& one) {
+    return one.asked_at != kNever && segment.absence_at >= lately;
+  };
+  const bool lacks_answer =
+      std::ranges::any_of(gateways, is_unanswered) && !std::ranges::all_of(gateways, is_member);
+  if (lacks_word || lacks_answer || has_forgotten ||
+      (!is_watched && std::ranges::any_of(gateways, has_stalled)))
     segment.unknowable_at = now;
 }
 
@@ -253,13 +259,14 @@ void Gateways::judge_readings(Segment& segment, bool at_end) {
         break;
       }
     }
+    judge_debts(segment, stream, until);
     // Those wait their turn for as long as readings are delivered.
     if (readings.delivered_at >= until || !readings.skipped.empty()) continue;
     for (Frame& frame : readings.pending) {
       if (frame.at >= until) break;
       if (!std::exchange(frame.judged, true)) judge_loss(segment, stream, frame, true);
     }
-    if (readings.pending.empty()) readings.gaps.clear();
+    if (readings.pending.empty()) spend_gaps_before(readings, kNever);
   }
 }
 
@@ -274,10 +281,16 @@ void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame,
   bool is_witnessed = false;
   for (NodeId station = 0; const Gateway& gateway : segment.gateways)
     is_witnessed |= contains(frame.witnesses, station++) && gateway.member_since < frame.at && !gateway.going;
-  if (!is_witnessed) return;
+  const std::optional<NodeId> debtor = is_witnessed ? std::nullopt : debtor_of(segment, stream, frame);
+  if (!is_witnessed && !debtor) return;
 
   const bool is_twin = std::exchange(readings.last_lost, frame.data) == frame.data || frame.has_twin ||
                        has_twin(readings, stream, frame);
+  if (debtor) {
+    Debt& debt = readings.debts.at(*debtor);
+    if (!is_twin) debt = {debt.frames + 1, debt.frames == 0 ? frame.at : debt.oldest, frame.at};
+    return;
+  }
   const Nanos since = (is_twin ? std::min(frame.at, readings.emptied_at) : frame.at) -
                       4 * vehicle.hardware.deadline_recovery();
   const bool has_crashed = segment.crashed_at >= since;
@@ -288,10 +301,59 @@ void Gateways::judge_loss(Segment& segment, StreamId stream, const Frame& frame,
   if (is_twin && !frame.came_round) return;
   if (is_stuck && !frame.came_round && has_one_sound_gateway(segment, since) && segment.refused_at < since)
     return fail("nor any later one, though a gateway heard them");
-  while (!readings.gaps.empty() &&
-         (readings.gaps.front().first < frame.at || readings.gaps.front().second == 0))
-    readings.gaps.pop_front();
+  spend_gaps_before(readings, frame.at);
   readings.gaps.empty() ? fail("and no gap was told") : void(--readings.gaps.front().second);
+}
+
+// A gateway that has lived on, and whose software heard that frame. Or one that stayed a member while its
+// controller lost the frame, unless the device was too fast for an estimate.
+std::optional<NodeId> Gateways::debtor_of(const Segment& segment, StreamId stream, const Frame& frame) const {
+  const bool can_guess = frame.sent && segment.readings.at(stream).too_fast_at <
+                                           frame.at - context_->vehicle.hardware.report_interval();
+  for (NodeId station = 0; station < segment.gateways.size() && tells_; ++station) {
+    const Gateway& gateway = segment.gateways[station];
+    if (gateway.going || !contains(frame.heard_by, station) || frame.at >= segment.ended_at) continue;
+    if (contains(frame.witnesses, station) ? gateway.first_joined < frame.at
+                                           : can_guess && gateway.member_since < frame.at)
+      return station;
+  }
+  return std::nullopt;
+}
+
+// No frame that is yet to be judged can be in those gaps, so what is left of them pays the debts.
+void Gateways::spend_gaps_before(Readings& readings, Nanos at) {
+  for (; !readings.gaps.empty(); readings.gaps.pop_front()) {
+    auto& [told_at, count] = readings.gaps.front();
+    if (told_at >= at && count != 0) return;
+    for (Debt& debt : readings.debts) {
+      const auto paid = told_at < debt.oldest ? 0 : std::min<std::int64_t>(debt.frames, count);
+      debt.frames -= paid;
+      count -= paid;
+    }
+  }
+}
+
+// A gateway first waits for the other's word, and so gets twice the time.
+void Gateways::judge_debts(Segment& segment, StreamId stream, Nanos until) {
+  const vehicle::Vehicle& vehicle = context_->vehicle;
+  Readings& readings = segment.readings[stream];
+  for (std::size_t station = 0; const Gateway& gateway : segment.gateways) {
+    Debt& debt = readings.debts.at(station++);
+    if (gateway.going || gateway.first_joined > debt.oldest) debt = {};
+    if (debt.frames == 0 || gateway.member_since >= segment.ended_at ||
+        std::max({debt.newest, gateway.member_since, segment.absence_at}) >=
+            until - 6 * vehicle.hardware.report_interval())
+      continue;
+    for (const auto& [told_at, count] : readings.gaps) debt.frames -= told_at < debt.oldest ? 0 : count;
+    if (debt.frames > 0) {
+      blame(segment, Promise::no_silent_failure, "reading-lost", debt.oldest,
+            fmt::format(
+                "{} frames of {} from {} on were not delivered, and no gap was told, though {} heard them",
+                debt.frames, vehicle.streams[stream].name, millis(debt.oldest),
+                context_->name(plan_of(segment).gateways[station - 1])));
+    }
+    debt = {};
+  }
 }
 
 }  // namespace kestrel::verify

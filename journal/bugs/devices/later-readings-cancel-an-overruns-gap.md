@@ -1,4 +1,4 @@
-# Later readings cancel an overrun's gap (open)
+# Later readings cancel an overrun's gap
 
 **Found by** a model tester of the gateways' waiting guesses. 0.8.0 did not have it.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A guess waited 400 ms even in a gateway that was leaving. And any reading that this gateway has not heard is taken off it, of whatever time.
 
-**Tried.** Settling the guesses in `Guesses::act` once the gateway is going changed nothing, and is undone.
+**Tried.** Settling the guesses once the gateway is going changed nothing by itself. A leaver has two reports left, and spent both on yielding.
 
-**What is left.** Only readings up to the first delivered frame that it heard after the overrun can explain one.
+**Fix.** The invariant is that *only frames from the time of an overrun can explain it*. A reading counts until a later frame of its stream has been passed on, a command if it was delivered by the stall's end, and a gap less the frames that this gateway has missed since.
+A leaver settles its guesses, and reports its gaps in place of the reader's yield.
 
-**Test.** `test_the_gap_of_a_full_queue_outlasts_a_later_fault`, a known failure.
+**Tests.** `test_the_gap_of_a_full_queue_outlasts_a_later_fault` and `test_the_gap_of_a_full_queue_is_not_cancelled_by_a_later_gap`.

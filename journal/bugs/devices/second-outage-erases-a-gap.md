@@ -1,11 +1,11 @@
-# A second outage erases the first one's gap (open)
+# A second outage erases the first one's gap
 
 **Found by** a model tester of the gateways' new accounts of absences. 0.8.0 did not have it.
 
 **How it shows.** Both buses fail for 40 ms, and 36 ms later for 15. A stream is told of none of its 7 lost readings. 15 of 98 such pairs were short.
 
-**Cause,** partly by reading. The report of the first gap is refused in the second outage, and `on_refused` moves its count to the absence. That gateway returns as the junior and is excused, although the other was out when those frames came.
+**Cause.** The report of the first gap is refused in the second outage, and its count went among the frames of the absence. That gateway returned as the junior and forgot those, although the other was out when they came.
 
-**What is left.** Give the count back as the gateway's own, with `add_own`.
+**Fix.** The invariant is that *a gateway forgets a frame only once the log has it, or the other gateway's word for it*. A refused report gives back its count as it was, and being the junior excuses nothing. See [Forgetting only at the other's word](../../gateway-doubts.md).
 
-**Test.** None yet. A first try on the tests' usual pair of gateways did not give the expected failure.
+**Test.** `test_a_second_outage_erases_no_gap_of_the_first`.

@@ -151,21 +151,72 @@ def test_a_brief_outage_hides_no_refused_reading_of_many_streams(counts, for_ms)
     assert all(count >= one for told, lost in runs for count, one in zip(told, lost))
 
 
-@pytest.mark.known_failure("later-readings-cancel-a-gap")
 @pytest.mark.parametrize("later", [fault("leave", "gw-a", 200), deaf("gw-a", 200, 50)], ids=["leave", "deaf"])
 def test_the_gap_of_a_full_queue_outlasts_a_later_fault(counts, later):
     faults = fault("pause", "gw-a", 100, for_ms=8), deaf("gw-b", 95, 15), later
     told, lost = counts(f"{SPEED}period_ms = 0.7", *faults, duration_s=1.6, nodes=SMALL_QUEUE)
-    with known_breach():
-        assert told[0] >= lost[0] > 0
+    assert told[0] >= lost[0] > 0
 
 
-@pytest.mark.known_failure("gaps-of-two-absent-gateways")
+def test_the_gap_of_a_full_queue_is_not_cancelled_by_a_later_gap(counts):
+    faults = fault("pause", "gw-a", 100, for_ms=8), deaf("gw-b", 95, 15), deaf("gw-a", 200, 7)
+    told, lost = counts(f"{SPEED}period_ms = 0.7", *faults, duration_s=1.6, nodes=SMALL_QUEUE)
+    assert told[0] >= lost[0] > 0
+
+
 def test_two_gateways_that_were_out_and_deaf_in_turn_tell_of_every_frame(counts):
     faults = outage(100, 600), deaf("gw-a", 150), deaf("gw-b", 450)
     told, lost = counts(f"{SPEED}period_ms = 5", *faults, duration_s=1.6, nodes=PAIR)
-    with known_breach():
-        assert told[0] >= lost[0]
+    assert told[0] >= lost[0] > 0
+
+
+@pytest.mark.parametrize("nodes", [PAIR, COMPUTERS], ids=["sensors", "computers"])
+def test_a_second_outage_erases_no_gap_of_the_first(counts, nodes):
+    for between_ms in range(6, 126, 6):
+        faults = outage(100, 40), outage(140 + between_ms, 15)
+        told, lost = counts(TWO, *faults, duration_s=1, nodes=nodes)
+        assert all(count >= one > 0 for count, one in zip(told, lost)), between_ms
+
+
+@pytest.mark.parametrize("kind", ["link_down", "pause"])
+def test_a_gateway_that_was_out_tells_of_the_frames_that_the_other_has_missed(counts, kind):
+    faults = fault(kind, "gw-a", 100, for_ms=400), deaf("gw-b", 200, 30), deaf("gw-b", 300, 50)
+    told, lost = counts(TWO, *faults, duration_s=0.8, nodes=SMALL_QUEUE)
+    assert told == lost and all(lost)
+
+
+@pytest.mark.parametrize("kind", ["link_down", "pause"])
+def test_a_device_that_stops_or_wavers_while_a_gateway_is_out_makes_no_gap(counts, kind):
+    wavers = f"{SPEED}period_ms = 2}}, {{{EVENT}period_ms = 30, min_gap_ms = 10, jitter_ms = 18"
+    for at_ms in range(100, 130, 6):
+        away = fault(kind, "gw-a", at_ms, for_ms=150)
+        assert counts(wavers, away, duration_s=0.4, nodes=SMALL_QUEUE) == ([0, 0], [0, 0])
+        stop = fault("pause", "wheel", 150, for_ms=50)
+        assert counts(TWO, away, stop, duration_s=0.4, nodes=SMALL_QUEUE)[0] == [0, 0]
+
+
+def test_a_gateway_that_was_out_tells_of_the_frames_of_the_others_reboot(counts):
+    faults = cut("gw-a", 100, 200), fault("crash", "gw-b", 110, restart_after_ms=50)
+    told, lost = counts(TWO, *faults, duration_s=0.8, nodes=PAIR)
+    assert all(count >= one > 0 for count, one in zip(told, lost))
+
+
+@pytest.mark.parametrize(
+    ("faults", "nodes"),
+    [
+        ([outage(100, 60)], PAIR),
+        ([cut("gw-a", 100, 200), deaf("gw-b", 150, 50)], PAIR),
+        ([fault("pause", "gw-a", 100, for_ms=8), deaf("gw-b", 103, 7)], SMALL_QUEUE),
+    ],
+    ids=["both out", "one out", "full queue"],
+)
+def test_the_checker_asks_a_gap_of_an_excluded_or_stalled_gateway(fly, checks_failed_by, faults, nodes):
+    history = fly(f"{SPEED}period_ms = 0.7", *faults, duration_s=2, nodes=nodes)
+    gaps = [line for line in history if line.get("report", {}).get("count") and line["node"] == "fc-b"]
+    assert gaps
+    for gap in gaps:
+        resubmit(history, dict(gap), "07" + "00" * 7)
+    assert checks_failed_by(history) == {"reading-lost"}
 
 
 COMMANDER = """
@@ -242,3 +293,13 @@ def test_a_lone_gateways_full_queue_tells_no_gap_to_a_stream_that_lost_nothing(c
     assert lost[0] and not lost[1]
     with known_breach():
         assert not told[1]
+
+
+@pytest.mark.known_failure("unsteady-stream-behind-a-long-stall")
+def test_a_long_stall_beside_a_deaf_gateway_tells_of_a_streams_first_frame(counts):
+    first = f"{SPEED}period_ms = 2}}, {{{EVENT}period_ms = 900, offset_ms = 250"
+    faults = fault("pause", "gw-a", 100, for_ms=300), deaf("gw-b", 200, 100)
+    told, lost = counts(first, *faults, duration_s=0.8, nodes=SMALL_QUEUE)
+    assert told[0] >= lost[0] > 0 and lost[1]
+    with known_breach():
+        assert told[1]
