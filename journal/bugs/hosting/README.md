@@ -99,6 +99,7 @@
 | [spoilt-handshake-leaves-node-dead](spoilt-handshake-leaves-node-dead.md): an altered handshake passed for a wrong token | closed | [`test_returning_links.py`](../../../tests/system/hosting/test_returning_links.py) |
 | [stand-in-overwrites-a-programs-state](stand-in-overwrites-a-programs-state.md) | closed | [`test_a_resume_cannot_pass_a_state_between_programs_and_stand_ins`](../../../tests/system/state/test_true_state.py) |
 | [state-is-not-saved-or-not-restored](state-is-not-saved-or-not-restored.md) | closed | [`test_true_state.py`](../../../tests/system/state/test_true_state.py) |
+| [state-that-outgrows-its-bytes-stops-all-replicas](state-that-outgrows-its-bytes-stops-all-replicas.md) | closed | [`test_replicas_fly_on_while_their_state_is_too_large_and_then_take_a_joiner`](../../../tests/system/state/test_state_programs.py) |
 | [status-shows-a-dead-bus-as-working](status-shows-a-dead-bus-as-working.md) | closed | [`test_status_names_each_trouble_until_it_is_over`](../../../tests/system/hosting/test_status.py) |
 | [stopped-launcher-blames-a-sound-program](stopped-launcher-blames-a-sound-program.md) | closed | [`test_a_stopped_launcher_gets_no_program_blamed`](../../../tests/system/hosting/test_patience.py) |
 | [stopped-launcher-hides-a-failed-program](stopped-launcher-hides-a-failed-program.md): a failed program passed | closed | [`test_patience.py`](../../../tests/system/hosting/test_patience.py) |

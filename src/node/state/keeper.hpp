@@ -41,12 +41,14 @@ class Keeper {
     if (witness_ != nullptr) witness_->on_applied(position);
     machine_.call<&Machine::apply>(position, input, vehicle_.streams[input.stream].name);
   }
-  void save() {
+  // Returns how many bytes the state needs. If those do not fit, it has no image.
+  std::size_t save() {
     const std::size_t size = machine_.call<&Machine::save>(image_.room());
-    if (size > image_.room().size()) fail("needs more than the `bytes` of its [[state]]: at least ", size);
+    if (size > image_.room().size()) return size;
     image_.seal(size, doubt_, maker());
     prove();
     if (witness_ != nullptr) witness_->on_saved(image_);
+    return size;
   }
   void load() {
     if (image_.maker() != Maker::untold && image_.maker() != maker())

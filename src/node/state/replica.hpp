@@ -57,6 +57,7 @@ class Replica {
   Nanos work();
 
   void on_mark(Position position, Mark mark, NodeSet author);
+  void give_up_checkpoint(std::size_t size);
   void on_last_part(Position position);
   void on_receipt(Position position, Receipt receipt, NodeSet sender);
   void hold_from(Position position);
@@ -186,8 +187,21 @@ inline void Replica::on_mark(Position position, Mark mark, NodeSet author) {
   hold_from(position);
   rebuilder_.abandon();
   keeper_.image().await(position);
-  if (has_state_) keeper_.save();
+  if (const std::size_t size = has_state_ ? keeper_.save() : 0; size > keeper_.image().room().size())
+    return give_up_checkpoint(size);
   if (keeper_.in_step()) host_->check_state(state_.name, position, std::as_bytes(keeper_.image().bytes()));
+}
+
+// All that have the state find it too large at the same mark. To stop would stop them all, so they fly on
+// without checkpoints, and nobody comes into step until it fits again.
+inline void Replica::give_up_checkpoint([[maybe_unused]] std::size_t size) {
+  author_ = 0;
+#ifdef KESTREL_FIRMWARE
+  host_->check(false, "its state needs more than the `bytes` of its [[state]]");
+#else
+  host_->check(false, "the state " + state_.name +
+                          " needs more than the `bytes` of its [[state]]: at least " + std::to_string(size));
+#endif
 }
 
 // Every witness has the same backlog, so all know whether the joiners have come into step.
