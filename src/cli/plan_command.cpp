@@ -8,6 +8,7 @@
 #include "deploy/core_layout.hpp"
 #include "deploy/deployment.hpp"
 #include "deploy/vehicle_source.hpp"
+#include "vehicle/pinned_streams.hpp"
 #include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -68,6 +69,7 @@ class PlanCommand final : public Command {
     }
     deploy::require_room(declared, deploy::kDefaultProtocol);
     if (tables_) {
+      vehicle::require_pinned_streams(declared, vehicle_file_);
       fmt::print("{}", deploy::to_source(declared));
       return kExitOk;
     }

@@ -64,6 +64,7 @@
 | [moved-run-overwrites-the-next-runs-record](moved-run-overwrites-the-next-runs-record.md) | closed | [`test_a_held_run_whose_folder_is_gone_leaves_the_next_one_alone`](../../../tests/system/storage/test_moved_folders.py) |
 | [new-class-excuses-an-earlier-breach](new-class-excuses-an-earlier-breach.md) | closed | [`test_a_more_urgent_class_does_not_lengthen_the_graces_of_earlier_parts`](../../../tests/system/storage/test_resumed_verdicts.py) |
 | [new-run-deletes-unknown-logs](new-run-deletes-unknown-logs.md) | closed | [`test_a_new_run_sets_aside_what_it_does_not_recognise`](../../../tests/system/storage/test_moved_folders.py) |
+| [new-stream-renumbers-a-firmwares-state](new-stream-renumbers-a-firmwares-state.md) | closed | [`test_firmware_gets_no_tables_that_a_new_stream_would_renumber`](../../../tests/system/state/test_state_programs.py) |
 | [newest-segment-is-never-scrubbed](newest-segment-is-never-scrubbed.md): damage in the tail was never found | closed | [`Scrub.FindsDamageInTheNewestSegment`](../../../tests/disk/damage_test.cpp) |
 | [no-directory-sync-names-no-cause](no-directory-sync-names-no-cause.md) | closed | [`test_a_file_system_that_cannot_keep_a_log_is_refused_by_name`](../../../tests/system/storage/test_moved_folders.py) |
 | [odd-folders-get-wrong-verdicts](odd-folders-get-wrong-verdicts.md) | closed | [`test_odd_folders.py`](../../../tests/system/storage/test_odd_folders.py) |

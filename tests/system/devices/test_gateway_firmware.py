@@ -11,8 +11,11 @@ def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root,
     monkeypatch.syspath_prepend(root / "port")
     from measure import COMPILE, HEAP_OR_EXCEPTIONS
 
-    (tmp_path / "plan.hpp").write_text(kestrel("plan", PAIR).stdout)
-    (tmp_path / "vehicle_tables.hpp").write_text(kestrel("plan", PAIR, "--vehicle").stdout)
+    assert "put reports_from = 9 at the top" in kestrel("plan", PAIR, "--vehicle", status=2).stderr
+    pinned = tmp_path / "vehicle.toml"
+    pinned.write_text("reports_from = 9\n" + PAIR.read_text())
+    (tmp_path / "plan.hpp").write_text(kestrel("plan", pinned).stdout)
+    (tmp_path / "vehicle_tables.hpp").write_text(kestrel("plan", pinned, "--vehicle").stdout)
     source = Path(__file__).with_name("on_cortex_m4.cpp.in")
     command = [*COMPILE, "-fno-lto", "-I.", "-I", root / "src", "-c", "-xc++", source, "-o", "gateway.o"]
     subprocess.run(command, cwd=tmp_path, check=True)

@@ -93,6 +93,38 @@ def test_a_programs_mistake_is_named(example, fly, file, old, new, words):
     assert any(words in failure["text"] for failure in fly(status=1)["program_failures"])
 
 
+def test_replicas_fly_on_while_their_state_is_too_large_and_then_take_a_joiner(kestrel, example, fly):
+    swells = 'self.commands += 1\n        self.ballast = "x" * 99 * (self.commands < 50)'
+    edit(example / "totals.py", "self.commands += 1", swells)
+    edit(example / "totals.py", "self.sum = 0", 'self.sum, self.ballast = 0, ""')
+    edit(example / "vehicle.toml", "bytes = 64", "bytes = 96\nevery_ms = 200")
+    (example / "faults.toml").write_text(
+        'duration_s = 4\nfault = [{kind = "crash", node = "fc-b", at_ms = 300, restart_after_ms = 10}]'
+    )
+    failures = fly(status=1)["program_failures"]
+    assert {one["cause"] for one in failures} == {"assertion"}
+    assert all("needs more than the `bytes`" in one["text"] for one in failures)
+    joined = re.findall(r"(\d+) commands", (example / "run/logs/fc-b.log").read_text())
+    assert len(joined) == 2 and int(joined[1]) >= 50
+    assert '"crash"' not in kestrel("history", example / "run", "--node", "fc-a", "--event", "fault").stdout
+
+
+def test_firmware_gets_no_tables_that_a_new_stream_would_renumber(kestrel, example):
+    vehicle = example / "vehicle.toml"
+
+    def names():
+        return re.findall(
+            r'"(\S+)"', kestrel("plan", vehicle, "--vehicle").stdout.partition("radio.command")[2]
+        )
+
+    before = [name for name in names() if "@" in name]
+    stream = '[[stream]]\nname = "radio.mode"\nsender = "radio"\nclass = "bulk"\nbytes = 1\nperiod_ms = 500\n'
+    vehicle.write_text(f"{vehicle.read_text()}\n{stream}")
+    assert [name for name in names() if "@" in name or name == "radio.mode"] == [*before, "radio.mode"]
+    edit(vehicle, 'after = "radio.command"\n', "")
+    assert 'give this state after = "radio.mode"' in kestrel("plan", vehicle, "--vehicle", status=2).stderr
+
+
 def test_a_program_sees_no_checkpoint_and_can_fetch_during_a_rebuild(example, fly):
     edit(
         example / "totals.py",
