@@ -33,8 +33,10 @@ void write_log(const record::Reader& run, const Window& window, std::uint8_t hig
     }
   };
   Output output(out);
-  sorter.play(run, window, describe,
-              [&](Nanos at, const LogLine& line) { write_log_line(output, at, line.interface, line.frame); });
+  const Nanos shift = Window::shift(run);
+  sorter.play(run, window, describe, [&](Nanos at, const LogLine& line) {
+    write_log_line(output, at + shift, line.interface, line.frame);
+  });
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ struct Window {
 
   // A vehicle that has only the bit rates of those buses.
   [[nodiscard]] vehicle::Vehicle rates(const record::Reader& run) const;
+  // What to add to the run's time for a timestamp. Only these can tell `decode` the time of a pulse line.
+  [[nodiscard]] static Nanos shift(const record::Reader& run);
   [[nodiscard]] std::string_view interface(const record::Reader& run, BusId bus) const;
 };
 

@@ -93,15 +93,16 @@ std::string explain(const record::Attempt& attempt) {
 
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out) {
   const vehicle::Vehicle rates = window.rates(run);
+  const Nanos shift = Window::shift(run);
   TimeSorter<std::string> sorter;
   const auto describe = [&](const record::Attempt& attempt) {
     if (const auto seen = frame_of(attempt, rates)) {
-      sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(seen->frame)));
+      sorter.add(seen->at, packet(attempt.bus, seen->at + shift, socketcan(seen->frame)));
     }
     if (const auto error = error_of(attempt, rates)) {
       const std::string content = socketcan(CAN_ERR_FLAG | error->frame.error_class, 8, error->frame.data);
       sorter.add(error->at,
-                 packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));
+                 packet(attempt.bus, error->at + shift, content, option(Option::comment, explain(attempt))));
     }
   };
   Output output(out);

@@ -50,6 +50,10 @@ vehicle::Vehicle Window::rates(const record::Reader& run) const {
   return rates;
 }
 
+Nanos Window::shift(const record::Reader& run) {
+  return run.info().vehicle.hardware.time_source == vehicle::TimeSource::pulse ? run.info().age : Nanos{0};
+}
+
 std::string_view Window::interface(const record::Reader& run, BusId bus) const {
   return segment ? run.info().vehicle.segments[*segment].name : kInterfaceNames.at(bus);
 }

@@ -397,10 +397,12 @@ def test_a_cut_through_a_stock_vehicles_only_cable_leaves_no_gap(kestrel, root, 
     assert {interface for _, interface, _ in capture.exported} == {"can0", "behind0"}
 
 
-@pytest.mark.known_failure("export-of-an-old-vehicle")
 def test_the_export_of_an_old_vehicle_with_a_pulse_line_is_not_late(kestrel, six, tmp_path):
     capture = Capture(kestrel, tmp_path, six.read_text() + PULSE, duration_s="0.3\nage_s = 4_294_965")
     assert set(flags(capture.history)) == {False}
     heard, _ = capture.decode(capture.exported)
-    with known_breach():
-        assert True not in flags(heard)
+    assert set(flags(heard)) == {False}
+    kestrel("export", tmp_path / "run", "--out", tmp_path / "run.pcapng")
+    assert set(flags(json_lines(kestrel("decode", capture.vehicle, tmp_path / "run.pcapng").stdout))) == {
+        False
+    }
