@@ -71,7 +71,7 @@ An editor or a backup follows links too, and would get a sound fleet refused. So
 
 At first nothing under `..` was copied. That refused many of the suite's own programs, which read `../far/gains.ini`. To copy outwards until the allowance is used would make every run under `/tmp` or a home pay for strangers' files, so the folder above is copied only if it is small.
 
-A script in the working directory now runs from the copy, since `Path(__file__).parent` is the usual place for a program's state. A compiled program stays where its libraries are, and so does a script elsewhere: their folders are absolute paths, which all runs share.
+A script in the working directory now runs from the copy, since `Path(__file__).parent` is the usual place for a program's state. So does a script elsewhere, since a later change. A compiled program stays where its libraries are, and so does a command on the `PATH`: their folders are absolute paths, which all runs share.
 
 ### What it costs
 
@@ -89,6 +89,7 @@ Now it syncs what it has restored, and the mere copies only if they are few. The
 ### What is still open
 
 - A walk that follows no links, such as `find`'s, passes a stand-in by unnoticed, so a failing program can pass. To refuse any run that has listed a folder with stand-ins would refuse every Python script beside a `.git`, since an import lists its folder. It has not been built.
+  Stand-ins of the right type were thought through, and not built either. A sparse file whose time of access shows a read would serve, but each branch reads its whole copy. A real folder needs a stand-in for each of its entries, or a lookup in it fails unnoticed, and folders are left out just because they have too many.
 - A script's copy has a longer path than the original, which may be too long for a Unix socket beside it. That is a new fault, and loud. The script's old place let every run write to the user's files, silently.
 - A program that uses a folder beside the working directory is refused until that is given to `--send`, if the folder above both is crowded. It used to get the user's real one.
 

@@ -7,6 +7,7 @@
 
 #include "link/launcher.hpp"
 #include "os/file_copy.hpp"
+#include "provenance/provenance.hpp"
 #include "record/copied_paths.hpp"
 #include "shard/copy_list.hpp"
 #include "store/moving.hpp"
@@ -42,8 +43,8 @@ bool is_script(const fs::path& program) {
   return program.extension() == ".py" || start == "#!";
 }
 
-// Those in the working directory, each with its canonical path. They run as copies, since a script may well
-// write beside itself. A compiled program stays with its libraries.
+// Each with its canonical path. They run as copies, since a script may well write beside itself. A compiled
+// program stays with its libraries, and an installed command among the others on the PATH.
 std::map<std::string, fs::path> own_scripts(const vehicle::Programs& programs) {
   std::map<std::string, fs::path> scripts;
   for (const std::vector<std::string>& words : programs) {
@@ -53,7 +54,9 @@ std::map<std::string, fs::path> own_scripts(const vehicle::Programs& programs) {
     const fs::path real = canonical(file.parent_path()) / file.filename();
     const bool is_inside =
         lies_in(real, fs::current_path()) || lies_in(file.lexically_normal(), fs::current_path());
-    if (is_inside && !copy_settings().decoys.contains(real) && is_script(real)) scripts[file] = real;
+    const bool is_installed =
+        !is_inside && fs::equivalent(provenance::on_path(file.filename()), real, missing);
+    if (!is_installed && !copy_settings().decoys.contains(real) && is_script(real)) scripts[file] = real;
   }
   return scripts;
 }

@@ -50,6 +50,7 @@
 | [diff-calls-equal-runs-different-after-a-class-is-added](diff-calls-equal-runs-different-after-a-class-is-added.md) | closed | [`test_a_class_that_is_added_at_a_resume_changes_no_digest`](../../../tests/system/tools/test_diff.py) |
 | [diff-calls-other-faults-the-same-after-keep](diff-calls-other-faults-the-same-after-keep.md) | closed | [`test_diff_tells_dropped_faults_apart_by_any_key`](../../../tests/system/tools/test_resumed_tools.py) |
 | [export-mixes-both-sides-of-a-cut-stock-cable](export-mixes-both-sides-of-a-cut-stock-cable.md) | closed | [`test_a_cut_through_a_stock_vehicles_only_cable_leaves_no_gap`](../../../tests/system/tools/test_decode_times.py) |
+| [export-of-an-old-vehicle-is-called-late](export-of-an-old-vehicle-is-called-late.md) | closed | [`test_the_export_of_an_old_vehicle_with_a_pulse_line_is_not_late`](../../../tests/system/tools/test_decode_times.py) |
 | [exported-dbc-renames-signals-silently](exported-dbc-renames-signals-silently.md): the exported DBC gave one signal's name to another | closed | [`test_dbc_forms.py`](../../../tests/system/tools/test_dbc_forms.py) |
 | [fleet-forgets-a-broken-vehicle-whose-bus-dies](fleet-forgets-a-broken-vehicle-whose-bus-dies.md) | closed | [`test_a_breach_counts_although_the_vehicles_bus_is_then_killed`](../../../tests/system/tools/test_fleet.py) |
 | [fleet-opens-the-files-of-private-folders-to-every-local-user](fleet-opens-the-files-of-private-folders-to-every-local-user.md) | closed | [`test_a_copy_is_private_and_a_new_fleet_keeps_a_killed_ones_files`](../../../tests/system/tools/test_working_copies.py) |
@@ -97,6 +98,7 @@
 | [resumes-grow-dearer](resumes-grow-dearer.md): each resume of a short run cost more than the one before | closed | [`ManyParts.DoNotEachParseTheIdentifiersThatTheyRepeat`](../../../tests/record/many_parts_test.cpp) |
 | [saturated-device-signal-ends-the-bus](saturated-device-signal-ends-the-bus.md) | closed | [`test_a_simulated_device_saturates`](../../../tests/system/tools/test_wide_signals.py) |
 | [saved-failure-replays-only-where-it-was-found](saved-failure-replays-only-where-it-was-found.md) | closed | [`test_moved_failures.py`](../../../tests/system/tools/test_moved_failures.py) |
+| [script-elsewhere-is-shared](script-elsewhere-is-shared.md) | closed | [`test_a_script_outside_the_working_directory_shares_nothing_beside_itself`](../../../tests/system/tools/test_working_copies.py) |
 | [script-in-a-linked-folder-writes-to-the-users-files](script-in-a-linked-folder-writes-to-the-users-files.md) | closed | [`test_a_script_behind_a_link_runs_from_the_copy`](../../../tests/system/tools/test_working_copies.py) |
 | [setup-lacks-venv-and-make](setup-lacks-venv-and-make.md): two steps of the manual failed on a bare Debian | closed | [`test_packages.py`](../../../tests/system/tools/test_packages.py) |
 | [shard-forgets-a-failure-after-a-resume-or-a-moved-folder](shard-forgets-a-failure-after-a-resume-or-a-moved-folder.md) | closed | [`test_a_shard_keeps_a_failure_through_a_resume_or_a_move`](../../../tests/system/tools/test_kept_failures.py) |

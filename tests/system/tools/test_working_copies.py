@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import signal
 import stat
 import subprocess
@@ -343,3 +344,24 @@ def test_a_script_can_bind_a_socket_beside_itself(desk):
     status = desk.fly(*WAYS["campaign"][0], status=None).returncode
     with known_breach():
         assert status == 0
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_script_outside_the_working_directory_shares_nothing_beside_itself(desk, way):
+    desk.program('open(Path(__file__).with_name("booted"), "x").close()')
+    (desk.home / "tools").mkdir()
+    (desk.folder / "unit.py").rename(desk.home / "tools/unit.py")
+    desk.put({"vehicle.toml": VEHICLE.replace("unit.py", str(desk.home / "tools/unit.py"))})
+    desk.fly(*WAYS[way][0])
+    assert os.listdir(desk.home / "tools") == ["unit.py"]
+
+
+@pytest.mark.known_failure("compiled-program-is-shared")
+def test_a_compiled_program_shares_nothing_beside_itself(desk):
+    desk.program("")
+    shutil.copy("/bin/sh", desk.folder / "shell")
+    writes = 'touch "$(readlink /proc/$$/exe).booted"; exec ./unit.py'
+    desk.put({"vehicle.toml": VEHICLE.replace('"unit.py"', f"'shell', '-c', '{writes}'")})
+    desk.fly(*WAYS["campaign"][0])
+    with known_breach():
+        assert not (desk.folder / "shell.booted").exists()
