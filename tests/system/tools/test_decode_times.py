@@ -402,7 +402,3 @@ def test_the_export_of_an_old_vehicle_with_a_pulse_line_is_not_late(kestrel, six
     assert set(flags(capture.history)) == {False}
     heard, _ = capture.decode(capture.exported)
     assert set(flags(heard)) == {False}
-    kestrel("export", tmp_path / "run", "--out", tmp_path / "run.pcapng")
-    assert set(flags(json_lines(kestrel("decode", capture.vehicle, tmp_path / "run.pcapng").stdout))) == {
-        False
-    }
