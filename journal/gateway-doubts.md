@@ -24,7 +24,25 @@ A member's full queue is still explained by the controller's count, since only t
 
 ## Measured
 
-TABLE
+`experiments/gateway_gaps.py OLD NEW --seeds 200` on fresh seeds: from 21000 with `--faults 1`, and with `--faults 3` from 20000 (`--lone`), 22000 (`--mix outages`) and 23000 (`--mix overruns`). Cells count runs of 200.
+The first column of "too few" is of frames that a surviving gateway's software heard, and a run can count twice there. The second is of frames that only the full queue of an excluded gateway had.
+
+| faults | build | too few | too few behind a long stall | a gap with no loss | too high |
+| --- | --- | --- | --- | --- | --- |
+| one | 0.8.0 | 0 | 0 | 2 | 13 |
+| | before | 0 | 0 | 0 | 1 |
+| | now | 0 | 0 | 0 | 1 |
+| three of any kind | 0.8.0 | 16 | 7 | 5 | 44 |
+| | before | 17 | 7 | 0 | 17 |
+| | now | 0 | 1 | 3 | 21 |
+| outages, cuts and deafness | 0.8.0 | 21 | 0 | 4 | 89 |
+| | before | 26 | 0 | 0 | 17 |
+| | now | 0 | 0 | 0 | 21 |
+| stalls, deafness and leaves | 0.8.0 | 21 | 14 | 6 | 21 |
+| | before | 21 | 15 | 3 | 8 |
+| | now | 0 | 2 | 6 | 14 |
+
+One rule came after that table: what a member has thinned from a babble stays its own to tell. A campaign on `pair.toml` had shown the need in 1 run of 600.
 
 ## What failed on the way
 
@@ -39,7 +57,7 @@ TABLE
 - Two reports at each return of a gateway that heard frames meanwhile, and one for each silence. A device that sends on change has up to 16 of those, which go at half of the reports' rate.
 - If the other gateway fails before it has answered, the whole absence is told as lost. That is a few milliseconds of risk for steady streams, and up to a second for others.
 - A gateway that was out while the other rebooted counts what that one had passed on before. It used to count nothing, not even the frames of the reboot.
-- SIZE
+- A gateway needs 1,768 bytes for each stream on a 64-bit host, where it needed 1,064.
 
 ## What is left
 

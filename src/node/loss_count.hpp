@@ -34,8 +34,9 @@ class LossCount {
     ++own_;
     add(data, arrived);
   }
+  void own_all() { own_ = count_; }
   void add_own(LossCount more) {
-    more.own_ = more.count_;
+    more.own_all();
     add(more);
   }
   void add(const LossCount& more) {

@@ -372,6 +372,9 @@ inline Nanos SegmentReader::act(Host& host, const Standing& standing) {
   for (std::size_t lane = 0; GatewaySlot & slot : slots_) {
     const StreamId stream = segment_.mappings[lane++].stream;
     ReadingLane& readings = slot.readings;
+    // No silence shows which frames of a babble the other has missed, so no later absence may excuse these.
+    if (member_ && standing.in_group && standing.sure && readings.thinned_at() >= readings.lost.oldest())
+      readings.lost.own_all();
     // No later delivery has shown what became of those.
     const Nanos doubts_end = readings.doubted_since() + vehicle_.hardware.report_interval();
     doubts_end <= now ? readings.lose_doubted() : void(next = std::min(next, doubts_end));
