@@ -23,6 +23,9 @@ struct DatagramHead {
   // A map may *want* a batch of chunks. An ask and its page have a serial number in that range's place.
   Seat server = kNoSeat;
   Range wanted{};
+  // Map, while its sender's log moves and some disk fails: what is safe of that era, and its end so far.
+  Range safe{};
+  Position end = 0;
 };
 
 // The link's end that sends.
@@ -30,7 +33,7 @@ class DatagramPort : Planned {
   static constexpr int kTimeBits = 27;
   static constexpr std::size_t kCheckBytes = 8;
   static constexpr std::size_t kHeadBytes =
-      kCheckBytes + 3 + (3 + kMaxComputers + kTimeBits + 2 * kPositionBits + 7) / 8;
+      kCheckBytes + 3 + (3 + kMaxComputers + kTimeBits + 5 * kPositionBits + 7) / 8;
 
  public:
   static constexpr std::size_t kBodyBytes = kMaxDatagramBytes - kHeadBytes;  // at the most
@@ -49,7 +52,9 @@ class DatagramPort : Planned {
     for (const bool flag : {head.first, head.eager, head.last}) out.put(flag ? 1 : 0, 1);
     out.put(head.served_for.count(), kTimeBits);
     out.put(head.hears, kMaxComputers);
-    for (const Position position : {head.wanted.first, head.wanted.end}) out.put(position, kPositionBits);
+    for (const Position position :
+         {head.wanted.first, head.wanted.end, head.safe.first, head.safe.end, head.end})
+      out.put(position, kPositionBits);
     BitWriter(datagram).put(check_of(plan_, datagram), 8 * kCheckBytes);
     link_->broadcast(datagram);
     return datagram.size();
@@ -66,7 +71,8 @@ class DatagramPort : Planned {
     for (bool* flag : {&head.first, &head.eager, &head.last}) *flag = in.get(1) != 0;
     head.served_for = std::chrono::microseconds(in.get(kTimeBits));
     head.hears = static_cast<SeatSet>(in.get(kMaxComputers));
-    head.wanted = {in.get(kPositionBits), in.get(kPositionBits)};
+    for (Range* range : {&head.wanted, &head.safe}) *range = {in.get(kPositionBits), in.get(kPositionBits)};
+    head.end = in.get(kPositionBits);
     return head.sender < plan.seats() ? std::optional(head) : std::nullopt;
   }
   static ByteSpan body_of(ByteSpan datagram) { return datagram.subspan(kHeadBytes); }

@@ -45,6 +45,7 @@ void LinkedComputer::on_map(const DatagramHead& head, ByteSpan map) {
   const Position limit = atlas_.retained_from(seat);
   const bool must_follow = head.server == context_.seat && head.wanted.first < limit;
   (must_follow ? raise_limit : take_over_limit)(*context_.ports.store, limit);
+  if (head.end != 0) alarmed_ |= archivist_.on_told(head.safe, head.end, context_.now + timing_.lease);
   owes_map_ |= head.first;
   puller_.on_map(seat, head.first);
   if (head.first || head.server != kNoSeat) supplier_.on_want(seat, head.server, head.wanted);
@@ -74,11 +75,14 @@ SeatSet LinkedComputer::heard() const {
 }
 
 Range LinkedComputer::backlog() const {
+  if (const auto end = archivist_.told_end()) return {follower_.frontier.safe(), *end};
   return follower_.trusted() ? Range{follower_.frontier.safe(), archivist_.scribe.end()}
                              : Range{kNoPosition, kNoPosition};
 }
 
 void LinkedComputer::send_map(const Puller::Want& want) {
+  const bool tells = follower_.trusted() && archivist_.journal.some_disk_fails() &&
+                     context_.now < follower_.stall.moved_at() + context_.timing.stall;
   const DatagramHead head{
       .sender = context_.seat,
       .first = first_map_at_ == kNever,
@@ -86,9 +90,11 @@ void LinkedComputer::send_map(const Puller::Want& want) {
       .served_for = duration_cast<std::chrono::microseconds>(is_eager() ? puller_.lead() : Nanos{0}),
       .hears = heard(),
       .server = want.server,
-      .wanted = want.range};
+      .wanted = want.range,
+      .safe = tells ? follower_.frontier.safe_range() : Range{},
+      .end = tells ? backlog().end : 0};
   Lister lister = archivist_.lister();
-  lister.live_from = backlog().end;
+  lister.live_from = follower_.trusted() ? backlog().end : kNoPosition;
   lister.fresh = puller_.fresh();
   const std::size_t size = write_map(context_.plan, *context_.ports.store, lister,
                                      atlas_.next_window(context_.seat), port_.room());

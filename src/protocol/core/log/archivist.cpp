@@ -136,7 +136,18 @@ void Archivist::on_count(const Heard& heard) {
     scribe.on_sign_of(context_.plan.computers[seat], members(), heard.event.at, true);
 }
 
+// It shows no plan, since a datagram may be old. Only the buses tell whether this computer may speak there.
+bool Archivist::on_told(Range safe, Position end, Nanos until) {
+  if (node_.has_log() || safe.first < node_.frontier.first()) return false;
+  if (!told_end()) journal.hurry();
+  node_.frontier.learn(safe);
+  told_end_ = end;
+  told_until_ = until;
+  return true;
+}
+
 void Archivist::on_log() {
+  told_until_ = kLongAgo;
   journal.begin();
   journal.keep_commission();
   journal.hear_of(node_.machine.era());
@@ -222,6 +233,7 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
   const bool hushed = context_.now >= node_.hushed_from();
   const bool copies = (!hushed && node_.machine.era() != 0) || context_.now < copies_until();
   node_.transmitter.let_copy(copies);
+  node_.transmitter.let_announce(copies && told_end());
   node_.transmitter.keep_mailbox(!lends_mailbox());
   if (copies && hushed) timers.add(copies_until());
   timers.add(context_.now < refiller.idle_until() ? refiller.idle_until() : refiller.poll(group(), copies));

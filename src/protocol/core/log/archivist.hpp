@@ -26,6 +26,9 @@ class Archivist {
   // They are about to be delivered. Returns whether any is a view.
   bool on_entries(Position first, std::span<const Entry> entries);
   void on_log();
+  // A disk needs no log to count towards an accept. Without one, this is another computer's word on the era
+  // at work, which holds `until` then. Returns whether it has taken that.
+  bool on_told(Range safe, Position end, Nanos until);
   void on_vote_lost() { growth_.on_log_lost(); }
   // Only while the scribe withholds some.
   void write_withheld();
@@ -53,7 +56,8 @@ class Archivist {
   }
   // The other disks may be too few to accept a message.
   [[nodiscard]] bool is_disk_needed() const {
-    return journal.brisk() || std::popcount(other_disks()) <= context_.plan.crashes;
+    return journal.brisk() || makes_up_for_failing_disks() || told_end() ||
+           std::popcount(other_disks()) <= context_.plan.crashes;
   }
   [[nodiscard]] bool makes_up_for_failing_disks() const {
     return journal.some_disk_fails() && !journal.failing() &&
@@ -65,6 +69,9 @@ class Archivist {
   }
   // Its question may be waiting for the refill to leave the bus idle.
   [[nodiscard]] bool owes_survey() const { return closer_.has_work(); }
+  [[nodiscard]] std::optional<Position> told_end() const {
+    return !node_.has_log() && context_.now < told_until_ ? std::optional(told_end_) : std::nullopt;
+  }
   [[nodiscard]] Lister lister() const;
   [[nodiscard]] Shortfall shortfall() const;
 
@@ -102,7 +109,7 @@ class Archivist {
   }
   [[nodiscard]] NodeSet members_in_round() const;
   [[nodiscard]] std::optional<Position> confirmed_end() const {
-    return node_.trusted() ? std::optional(node_.chain.given()) : std::nullopt;
+    return node_.trusted() ? std::optional(node_.chain.given()) : told_end();
   }
 
   Follower& node_;
@@ -117,6 +124,8 @@ class Archivist {
   Scrubber scrubber_{context_};
   SeatSet served_since_carry_ = 0;  // a snapshot
   Nanos heirs_until_ = kLongAgo;
+  Nanos told_until_ = kLongAgo;
+  Position told_end_ = 0;
   Position told_written_ = 0;
   Position last_admission_ = 0;  // of any computer
 };
