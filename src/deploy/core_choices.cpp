@@ -21,6 +21,7 @@ constexpr double kRoomyIfStock = 0.35;
 constexpr int kFastEnoughForLongVouches = 500'000;
 // From this load on, musters are worth having even without strain.
 constexpr double kBusy = 0.7;
+constexpr double kWideGaps = 0.2;  // of the bus. A sender with fewer frames soon catches up.
 
 // Each has a price, so it is made only above some strain, and only if it eases that.
 struct Saving {
@@ -55,6 +56,10 @@ Choices CoreLayout::choose(const Vehicle& vehicle) {
   Choices choices;
   const CoreLayout plain(vehicle, choices);
   double strain = plain.load(vehicle).strain();
+  // With one mailbox for its slow frames a sender misses the arbitration after each, and any joiner's or
+  // refill's frame then goes. Sharing the other costs each delivery a wait for objections.
+  choices.shares_mailbox = vehicle.hardware.tx_mailboxes == 2 && !vehicle.hardware.is_stock() &&
+                           strain + plain.load(vehicle).gaps_of_busiest() > std::max(1.0, strain + kWideGaps);
   choices.musters =
       (plain.demand() >= kBusy || strain > kStrained) && plain.gains_by_musters(vehicle, choices);
   if (strain <= kStrained) {

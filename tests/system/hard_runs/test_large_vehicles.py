@@ -1,11 +1,7 @@
-"""Known issues that take one ordinary fault, or none, on vehicles that are unlike Kestrel-9."""
+"""One ordinary fault, or none, on vehicles that are unlike Kestrel-9 and near the limits of their load."""
 
-import pytest
-from known import HELD_UP, known_breach
 from large_vehicles import computers, housekeeping, staggered, units, write_large
 from sketches import crash, fault, stream, write_scenario
-
-RECOVERY = "recovery/deadline", "recovery/flagged-late", "recovery/refused"
 
 
 def rates(period_ms, phases):
@@ -14,38 +10,31 @@ def rates(period_ms, phases):
     ]
 
 
-@pytest.mark.known_failure("sporadic-surge", *HELD_UP, "timeliness/accept-time")
 def test_a_surge_of_sporadic_streams_costs_no_other_class(simulate, tmp_path):
     streams = rates(5, 2) + [stream(f"event-{n}", f"unit-{n}", 20, min_gap_ms=4) for n in range(6, 36)]
     streams += [stream(f"hk-{unit}", unit, 20, "telemetry") for unit in units(45)]
     vehicle = write_large(tmp_path, 3, 45, streams, attitude=2, control=10, telemetry=50)
     surge = fault("surge", 500, factor=10, for_ms=1000) | {"class": "control"}
     summary = simulate(vehicle, write_scenario(tmp_path, 2.5, surge), judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("cut-calls-quiet-nodes", *HELD_UP)
 def test_a_cut_in_one_cable_costs_a_full_bus_no_deadline(simulate, tmp_path):
     streams = staggered(50, units(6), "control", 10) + rates(10, 4) + housekeeping(units(59))
     vehicle = write_large(tmp_path, 5, 59, streams, attitude=2, control=10, bulk=1000)
     cut = fault("split", 300, bus="a", side=units(59)[6::3], for_ms=100, every_ms=301.3)
     summary = simulate(vehicle, write_scenario(tmp_path, 6, cut), judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("two-mailboxes-in-a-refill", *HELD_UP)
 def test_a_refill_costs_a_busy_sender_with_two_mailboxes_no_deadline(simulate, tmp_path):
     streams = staggered(16, units(1), "telemetry", 5, size=12)
     vehicle = write_large(tmp_path, 3, 37, streams, "[hardware]\ntx_mailboxes = 2", telemetry=20)
     scenario = write_scenario(tmp_path, 4, crash("fc-2", 300, restart_after_ms=1000))
     summary = simulate(vehicle, scenario, judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("backlog-after-an-outage", *HELD_UP, *RECOVERY)
 def test_the_backlog_of_an_outage_costs_later_messages_no_deadline(simulate, tmp_path):
     streams = rates(10, 4) + [stream(f"state-{unit}", unit, 20) for unit in units(20)[6:]]
     streams += [stream(f"hk-{unit}", unit, 100, "telemetry") for unit in units(37)[20:]]
@@ -53,11 +42,9 @@ def test_the_backlog_of_an_outage_costs_later_messages_no_deadline(simulate, tmp
     vehicle = write_large(tmp_path, 3, 37, streams, attitude=2, control=10, telemetry=100, bulk=5000)
     outage = fault("bus_down", 500, bus="both", for_ms=5000)
     summary = simulate(vehicle, write_scenario(tmp_path, 18, outage), judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0
 
 
-@pytest.mark.known_failure("punctual-but-flagged", *HELD_UP)
 def test_a_sporadic_message_with_a_twentieth_of_its_deadline_left_is_not_flagged(
     simulate, history_of, tmp_path
 ):
@@ -69,5 +56,4 @@ def test_a_sporadic_message_with_a_twentieth_of_its_deadline_left_is_not_flagged
     events = tmp_path / "run", "--stream", "event", "--event"
     sent = {line["data"]: line["t"] for line in history_of(*events, "submit")}
     flagged = [line for line in history_of(*events, "deliver", "--node", "fc-0") if line["late"]]
-    with known_breach():
-        assert all(line["t"] - sent[line["data"]] > 0.95 * 28_000 for line in flagged)
+    assert all(line["t"] - sent[line["data"]] > 0.95 * 28_000 for line in flagged)
