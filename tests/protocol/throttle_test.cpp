@@ -17,7 +17,7 @@ class Throttling : public testing::Test {
     return passed;
   }
 
-  Intake intake{.gap = 3960us, .depth = 4320us, .mean_gap = 20ms};
+  Intake intake{.gap = 3960us, .depth = 4320us, .slack = 4 * kSlackParts};
 
  private:
   Policy policy_{.relief_after = 499ms};
@@ -29,7 +29,7 @@ TEST_F(Throttling, PassesEveryMessageAtTheLeastGap) { EXPECT_EQ(submit(1000, 4ms
 
 TEST_F(Throttling, HoldsASurgeToTheMean) {
   submit(4, 2ms);
-  EXPECT_NEAR(submit(1000, 2ms), 100, 1);
+  EXPECT_NEAR(submit(1000, 2ms), 101, 1);
 }
 
 TEST_F(Throttling, OverlooksOneEarlyMessage) {

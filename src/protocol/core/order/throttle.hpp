@@ -21,7 +21,7 @@ class Throttle {
     }
     if (at >= until_) return false;
     if (spaced_at_ + intake.gap > at + intake.depth) return true;
-    spaced_at_ = std::max(spaced_at_, at) + intake.mean_gap;
+    spaced_at_ = std::max(spaced_at_, at) + intake.gap + intake.gap / kSlackParts * intake.slack;
     return false;
   }
 
