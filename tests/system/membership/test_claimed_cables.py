@@ -74,4 +74,5 @@ def test_a_sensor_that_returns_on_the_other_cable_restarts_no_group(simulate, tm
     seeds = range(90011, 90015)
     assert {restarts(seed) for seed in seeds} == {1}
     with known_breach():
-        assert {restarts(seed, crash("n0", 52.299, restart_after_ms=200)) for seed in seeds} == {1}
+        returns = crash("n0", 52.299, restart_after_ms=200)
+        assert all(restarts(seed, returns) == 1 for seed in range(90011, 90027))  # it takes some seeds only
