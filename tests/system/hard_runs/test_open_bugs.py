@@ -39,6 +39,7 @@ BUGS = {
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
+    "pleader-lacks-the-time-after-a-carry": (["membership/correct-removed"], []),
     "refill-keeps-computers-from-standing": (RESTART, []),
     "removal-after-a-mended-cut": ([REMOVAL], []),
     "removal-before-a-restart": ([REMOVAL], []),
