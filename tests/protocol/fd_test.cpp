@@ -173,7 +173,7 @@ TEST(Fd, AJoinerGetsBackEachFrameThatHasPassedWithItsWholeFold) {
 
 // Its arena holds each stream's half-sent message, a snapshot of them all, and what passes meanwhile.
 TEST(Fd, ASensorNeedsLessThanTwentyBytesForEachOfTheLongStreams) {
-  constexpr int kStreams = 200;
+  constexpr int kStreams = 1000;
   std::string text = R"(data_bitrate = 8_000_000
       bound = {crashes = 0}
       classes = {bulk = 2000}

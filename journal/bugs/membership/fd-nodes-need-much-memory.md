@@ -6,8 +6,10 @@
 
 **Cause.** A joiner had room for one passing frame for each *byte* of the largest snapshot. On a classic bus that is eight for each of the snapshot's frames. An FD frame holds up to 63 bytes, so it was up to 63, each with eight times the room.
 
-**Fix.** The invariant: each list is sized by the plan. The planner counts eight for each frame of a snapshot on any bus. That process has 35 MB. A full bus still gets [more room](../recovery/a-snapshot-outlasts-its-joiners-room.md).
+**Fix.** The invariant: each list is sized by the plan. The room stops at eight frames for each of a snapshot's, plus all that a full bus carries in 400 ms and in one reaction for each of those. That process has 38 MB.
 
-**Cost.** None found: 200 random CAN FD runs are identical.
+**A first fix was wrong.** It kept only the eight. A tester (a model) then found a sensor that never rejoined, since 550 streams on one tick passed during each snapshot. The old room had hidden that the planner counts only the mean load.
 
-**Test.** `Fd.ASensorNeedsLessThanTwentyBytesForEachOfTheLongStreams`.
+**Cost.** None found. Vehicles whose snapshots have under about 5 kB gain nothing.
+
+**Test.** `Fd.ASensorNeedsLessThanTwentyBytesForEachOfTheLongStreams`, and `test_an_fd_sensor_has_room_for_a_burst_that_passes_during_its_snapshot`.
