@@ -39,6 +39,9 @@ The planner then asks the analysis, which is the one call against the order of t
 
 Laying out a light vehicle takes 4 to 10 ms more in each process. Vehicles without room keep their frames bit for bit.
 
+On 12 drawn light vehicles with gates, 4 of 1,200 campaign runs failed with either rule. On 11 with stock adapters, 6 of 1,100 failed, for 9.
+Those drew no common releases, with which a tester found [late messages](bugs/time/consent-makes-a-stock-tick-late.md) at once.
+
 ## Why classic Kestrel-9 has none
 
 A reader that delivers before it hears the sender again cannot tell "sent x" from "sent y, was misread, and crashed". On a wired-AND bus a shared signal hides a missing sender, so each needs a frame of its own, of at least 47 bits.

@@ -9,9 +9,12 @@ SCENARIOS = {path.stem: path for path in sorted(TESTS.glob("harsh/*/*.toml")) if
 OTHER_SEEDS = {"stalled-leaders": range(2, 13), "moving-cut": (13, 20)}
 
 
-@pytest.mark.parametrize(
-    "name, seed", [(n, seed) for n in SCENARIOS for seed in (1, *OTHER_SEEDS.get(n, ()))]
-)
+# Its bus is full, and a node without a log sends one more veto at each restart.
+OVER = {("forgetful-voter", 1): pytest.mark.over_ceiling(no_silent_failure=5)}
+RUNS = [(name, seed) for name in SCENARIOS for seed in (1, *OTHER_SEEDS.get(name, ()))]
+
+
+@pytest.mark.parametrize("name, seed", [pytest.param(*run, marks=OVER.get(run, [])) for run in RUNS])
 def test_every_promise_holds(simulate, expect_known, tmp_path, name, seed):
     scenario = SCENARIOS[name]
     simulate(scenario.with_name("vehicle.toml"), scenario, "--seed", seed, judged=False)

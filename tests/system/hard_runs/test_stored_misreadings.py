@@ -47,7 +47,14 @@ def test_no_try_delivers_wrong_bytes(tries, expect_known, name):
         assert not wrong_seeds
 
 
-@pytest.mark.parametrize("name", [name for name, aim in AIMS.items() if not aim.get("open")])
+# Each try is now vetoed, and no record says that an FD frame has passed its checks, which would excuse that.
+OVER = {"assents-outrun-a-sender-after-an-outage": pytest.mark.over_ceiling(order=24, no_silent_failure=24)}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=OVER.get(name, [])) for name, aim in AIMS.items() if not aim.get("open")],
+)
 def test_no_try_delivers_wrong_bytes_again(tries, expect_known, name):
     failures = [failed for _, failed in tries(name)]
     assert sum(WRONG in failed for failed in failures) == 0
@@ -58,3 +65,16 @@ def test_no_try_delivers_wrong_bytes_again(tries, expect_known, name):
 def test_consent_stops_what_the_veto_does_not(tries, tmp_path, name):
     vehicle = with_consent(FOLDER / f"{name}.toml", tmp_path)
     assert [failed for _, failed in tries(name, vehicle) if failed] == []
+
+
+def test_a_computer_that_gave_a_frame_before_its_objection_waives_no_veto(tries, history_of, tmp_path):
+    """The other misreaders would then give it too."""
+    name, readers = "late-objection-is-waived", []
+    for _ in tries(name):
+        lines = history_of(tmp_path / "run", "--event", "submit,deliver")
+        lines = [line for line in lines if line["stream"] == AIMS[name]["misread"]["read_as"]]
+        said = {line.get("data") or line["digest"] for line in lines if line["ev"] == "submit"}
+        readers.append(
+            len({line["node"] for line in lines if (line.get("data") or line["digest"]) not in said})
+        )
+    assert 0 < max(readers) < 3  # of four computers

@@ -25,12 +25,12 @@ void Assenter::allow_for_stuck_adapters(Nanos at) {
         chain_.vouchers_for(chain_.confirmed() + 1) != 0 || dispute_.is_in_round() ? kFillersInARound : 0;
   strays_ |= chain_.differing();
   is_objected_ |= what.kind == Kind::objection;
-  // So long an outage leaves a sender error-passive, and it may then rest through the others' frames.
   const Nanos before = line_.kept_before();
   heard_at_ = event.at;
   if (troubled_at_ > before && event.at > before + plan.timing.stall) {
     proofs_ = 0;
-    allow(event.at, plan.timing.calm);
+    allow(event.at, Nanos{0});
+    on_outage(event.at);
   }
   // The first frame after a burst wakes every sender that rests.
   if (troubled_at_ > before) allow(event.at, time_to_load(plan));

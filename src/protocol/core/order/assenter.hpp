@@ -31,6 +31,9 @@ class Assenter {
   // Those in a dispute.
   void on_frame(Decoded what, const can::Event& event);
   void on_error(Nanos at);
+  // One has ended then, even before the dispute began. It leaves a sender error-passive, and that may then
+  // rest through the others' frames.
+  void on_outage(Nanos ended_at) { fair_from_ = std::max(fair_from_, ended_at + context_.timing.calm); }
   // `round_is_due`: for frames that are not yet confirmed. `may_carry`: its whole log, confirmed or not.
   // Returns when to call again.
   Nanos poll(bool trusted, bool round_is_due, bool may_carry);

@@ -20,6 +20,11 @@ void ReadBacks::check(Length length) {
   for (Length length = chain_.cleared() + 1; length <= agreed; ++length) {
     if (chain_.sender_at(length) == sender) check(length);
   }
+  if (!context_.plan.lacks(Ability::take_back)) return;
+  // It may have missed what was read back before: see Veto::repeat.
+  for (Length length = std::max(agreed, chain_.cleared()) + 1; length <= last_checked_; ++length) {
+    if (chain_.sender_at(length) == sender) checked_[length % Chain::kRoom] = false;
+  }
 }
 
 // It is part of a message that is yet to end, and then to pass a check.
