@@ -2,7 +2,7 @@
 
 **Found by** the adversary, with one bus out. A model traced it.
 
-**How it shows.** A computer's frame fails, and it begins to babble while the retry is on the wire. Two more computers then fail. An attitude message of Kestrel-9 takes 26 ms, within the bound.
+**How it shows.** A computer's frame fails, and it begins to babble while the retry is on the wire. Two more computers then fail. An attitude message of Kestrel-9 takes 26 ms, within the bound. Another climb, in which the babbler also vetoes, takes 63 ms, where the analysis gives 38.7 for `all`.
 
 **Cause.** A babbler is not told of the frames that it sends, so its log lacks that one. It counts as correct once the babble is over, but only two computers have the majority's log, so the group needs a carry.
 
