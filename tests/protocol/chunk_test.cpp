@@ -45,7 +45,7 @@ class Chunks : public LogBench, public testing::WithParamInterface<std::size_t> 
   std::vector<Range> read(const Frames& frames) {
     std::vector<Range> found;
     for (const can::Frame& frame : frames) {
-      auto chunk = readers_.on_frame(0, frame, {});
+      auto chunk = readers_->on_frame(0, frame, {});
       if (!chunk) continue;
       Entry entry;
       for (Position position = 0; chunk->page.read(position, entry);)
@@ -64,7 +64,7 @@ class Chunks : public LogBench, public testing::WithParamInterface<std::size_t> 
   std::vector<Range> ranges_;
   std::vector<std::byte> memory_ = std::vector<std::byte>(1 << 13);
   Arena arena_{memory_};
-  ChunkReaders readers_{plan(), arena_};
+  std::optional<ChunkReaders> readers_{std::in_place, plan(), arena_};
 };
 
 TEST_P(Chunks, OfAnyLengthComeWholeInFramesThatNoTwoFlipsCanChange) {
@@ -74,7 +74,7 @@ TEST_P(Chunks, OfAnyLengthComeWholeInFramesThatNoTwoFlipsCanChange) {
       for (const can::Frame& frame : frames)
         ASSERT_TRUE(!can::fragile(frame) && plan().use_of(frame).kind == Kind::refill);
       const auto is_head = [&](const can::Frame& frame) {
-        return readers_.peek(frame, {}).value_or(ChunkHead{}).from == ranges_[chunk].first;
+        return readers_->peek(frame, {}).value_or(ChunkHead{}).from == ranges_[chunk].first;
       };
       ASSERT_EQ(std::ranges::count_if(frames, is_head), 1);
       ASSERT_TRUE(gives(frames, chunk++));
@@ -110,11 +110,21 @@ TEST_P(Chunks, ComeWholeAlthoughAFrameGoesTwice) {
 // The sender has used that frame's number again.
 TEST_P(Chunks, ComeWholeAlthoughAFrameWasTakenBackTooLate) {
   for (std::size_t chunk = 0; Frames & frames : send(600)) {
-    if (frames.size() > 1 && readers_.peek(frames[0], {})) {
+    if (frames.size() > 1 && readers_->peek(frames[0], {})) {
       can::Frame stale = frames[1];
       stale.data[0] ^= 1;
       frames.insert(frames.begin(), stale);
     }
+    ASSERT_TRUE(gives(frames, chunk++));
+  }
+}
+
+TEST_P(Chunks, ComeWholeToANewReaderAlthoughTheFirstFrameIsOvertaken) {
+  for (std::size_t chunk = 0; Frames & frames : send(600)) {
+    std::ranges::fill(memory_, std::byte{});
+    Arena arena{memory_};
+    readers_.emplace(plan(), arena);
+    if (frames.size() > 1 && readers_->peek(frames[0], {})) std::swap(frames[0], frames[1]);
     ASSERT_TRUE(gives(frames, chunk++));
   }
 }

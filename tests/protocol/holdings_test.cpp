@@ -53,6 +53,14 @@ TEST_F(Table, PutsFirstWhatIsOnlyPresumedOfADiskThatMissesChunks) {
   EXPECT_EQ(next(), 0);
 }
 
+TEST_F(Table, PutsFirstWhatIsOnlyPresumedOfAnOldDisk) {
+  table.on_lacked({end, end + 20}, 0b100);
+  table.on_copied({end, end + 20}, 0b011);
+  table.on_passed({end, end + 20}, kComputers);
+  table.on_blank(0);
+  EXPECT_EQ(table.next(kComputers, 0b010).value().range.first, end);
+}
+
 TEST_F(Table, PutsFirstWhatAComputerMayHaveMissedAsItRestarted) {
   const Position restarted_at = end;
   table.on_plea(0b010, restarted_at);

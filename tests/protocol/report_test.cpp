@@ -63,7 +63,7 @@ struct ReportsAcrossEras : LogBench {
 
 TEST_F(ReportsAcrossEras, TellWhereAGapEndsToADiskThatHoldsThatEra) {
   const Position first = era_base(2) + 123'456'789;
-  EXPECT_EQ(end_read(first), era_base(3));
+  EXPECT_EQ(end_read(first), era_base(2));
   begin_era(kComputers, first - era_base(2));
   for (int i = 0; i < 300; ++i) order(kSample);
   for (const Position true_end : {first - 50, first, first + 1, end, end + 50})

@@ -15,6 +15,8 @@ KEPT = {
     "the last holder keeps restarting": [20122, 20445],
     "a computer keeps being cut off": [5029, 5379, 30215, 30339],
     "both buses keep dying": [20392, 30346],
+    "both buses die every 3 ms": [63526],
+    "some computer restarts every few ms": [20753, 31001],
     "a complaint is stale when the buses return": [61370],
     "holders take the pages from each other after a cut": [62051, 62163],
     "a new era's rinses meet the first pages": [62559, 63021],
@@ -23,8 +25,6 @@ KEPT = {
 LOST = {
     "every disk goes within 40 ms": ([5045, 5061, 5271, 30499], 130),
     "both buses keep dying": ([5608, 20084], 1300),
-    "some computer restarts every few ms": ([20753, 31001], 130),
-    "both buses die every 3 ms": ([63526], 35),
 }
 
 

@@ -430,13 +430,10 @@ def losing_inside_the_limits(simulate, name, seeds):
     ]
 
 
-@pytest.mark.known_failure("a short refill starts later than the ideal one", "durability/lost")
-def test_a_short_refill_loses_nothing_inside_the_limits(simulate):
+@pytest.mark.parametrize("name", ["slow-start-of-a-short-refill", "slow-start-with-a-retention-limit"])
+def test_a_short_refill_loses_nothing_inside_the_limits(simulate, name):
     """The seed draws the old disk's age, and so decides whether the second swap is past the limit."""
-    losing = losing_inside_the_limits(simulate, "slow-start-of-a-short-refill", range(1, 121))
-    assert len(losing) <= 7
-    with known_breach():
-        assert not losing
+    assert not losing_inside_the_limits(simulate, name, range(1, 121))
 
 
 def test_swaps_lose_nothing_while_splits_keep_cutting_off_the_first_new_disk(simulate):

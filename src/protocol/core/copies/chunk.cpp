@@ -106,7 +106,7 @@ ChunkSender::ChunkSender(Context& context, Transmitter& transmitter, Arena& aren
           context.plan.framing.fd() ? kMostOffers * context.plan.framing.max_bytes : 0)),
       salt_(static_cast<std::uint8_t>(context.ports.entropy)) {}
 
-Range ChunkSender::fill(Range range, SeatSet without, std::size_t bits) {
+Range ChunkSender::fill(Range range, SeatSet without, std::size_t bits, std::size_t most) {
   const Plan& plan = context_.plan;
   const Position from = range.first;
   std::ranges::fill(bytes_, 0);
@@ -115,7 +115,8 @@ Range ChunkSender::fill(Range range, SeatSet without, std::size_t bits) {
   BitWriter out(room, 8 * kChunkCheckBytes + kChunkSaltBits + kChunkFramesBits + 1);
   out.put(without, plan.seats());
   put_short_position(out, from);
-  const std::size_t used = write_run(plan, *context_.ports.store, range, {bits, chunk_frame_bits(plan)}, out);
+  const std::size_t used =
+      write_run(plan, *context_.ports.store, range, {bits, chunk_frame_bits(plan), most}, out);
   if (range.first == from) return {from, from};
   if (!busy()) train_.begin();
   std::shift_left(bytes_.begin(), bytes_.end(), kChunkCheckBytes);
@@ -236,6 +237,8 @@ std::optional<ChunkReaders::Chunk> ChunkReaders::on_frame(Seat seat, const can::
   if (!mark) return std::nullopt;
   Ring& ring = rings_[seat];
   const auto bit_of = [](unsigned number) { return std::uint64_t{1} << number % kMostChunkSlots; };
+  // The first frame that it hears may have overtaken another, whatever its count.
+  if (ring.filled == 0) ring.top = *mark / 2;
   const unsigned lowest = ring.top - (kChunkWindow - 1);
   const unsigned number = lowest + (*mark / 2 - lowest) % kChunkCounts;
   const ByteSpan share = bytes_.first(slot_bytes(plan_));

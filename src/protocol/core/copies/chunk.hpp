@@ -33,7 +33,7 @@ class ChunkSender {
   ChunkSender(Context& context, Transmitter& transmitter, Arena& arena);
 
   // Only while it is hungry. It takes about so many `bits` of `range`, and returns which entries those are.
-  Range fill(Range range, SeatSet without, std::size_t bits);
+  Range fill(Range range, SeatSet without, std::size_t bits, std::size_t most = SIZE_MAX);
   void on_sent() { train_.on_sent(); }
   void cancel();
   // `eager`: see Train. Returns when to call again.

@@ -24,6 +24,8 @@ class ChunkLengths {
     }
   }
   void on_blank(Seat seat) { calms_[seat] = {frames_}; }
+  // It is no part of a series of swaps, which would soon take a holder with its chunk under way.
+  void on_old(Seat seat) { calms_[seat] = {frames_, 4 * kFirstFrames}; }
   void on_miss(Seat seat) {
     end(calms_[seat]);
     calms_[seat].missed_at = context_.now;
@@ -39,8 +41,11 @@ class ChunkLengths {
     const std::size_t calm = std::min(frames, kMostFrames) * chunk_frame_bits(context_.plan);
     std::size_t bits = kOverheadBits;
     while (bits * bits < kOverheadBits * calm) bits += bits / 8;
-    const bool is_last = !grouped && !need.closed && std::popcount(need.without) == context_.plan.seats() - 1;
-    return is_last ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
+    return is_last(need, grouped) ? std::min(bits, kLastCopyFrames * chunk_frame_bits(context_.plan)) : bits;
+  }
+  // A chunk goes on past those until it nearly fills a frame, but begins no entry from here on.
+  [[nodiscard]] std::size_t most_bits(const Need& need, bool grouped) const {
+    return is_last(need, grouped) ? (kLastCopyFrames + 2) * chunk_frame_bits(context_.plan) : SIZE_MAX;
   }
 
  private:
@@ -58,6 +63,9 @@ class ChunkLengths {
     Nanos missed_at = kLongAgo;
   };
 
+  [[nodiscard]] bool is_last(const Need& need, bool grouped) const {
+    return !grouped && !need.closed && std::popcount(need.without) == context_.plan.seats() - 1;
+  }
   [[nodiscard]] bool has_lately_missed(const Calm& calm) const {
     return context_.now < calm.missed_at + context_.policy.rejoin / 2;
   }

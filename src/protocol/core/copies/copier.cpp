@@ -28,6 +28,7 @@ void Copier::start(bool blank) {
   flow_.on_heard();
   salt_ = static_cast<std::uint8_t>(context_.ports.entropy);
   reporter_.start(blank);
+  if (blank && !store().held_from(0)) flow_.on_blank(context_.seat);
 }
 
 void Copier::plan(const Standing& standing) {
@@ -56,8 +57,17 @@ void Copier::take_stock(Range range) {
 void Copier::on_blank(Seat seat) {
   if (!standing_.adrift) take_stock({0, kNoPosition});
   if (seat == flow_.server) flow_.flows = false;
+  flow_.on_blank(seat);
+  if (flow_.is_known()) note_lackers(flow_.without);
   lengths_.on_blank(seat);
   reporter_.on_blank();
+}
+
+// Of the chunk under way. If it took that for less scarce than a blank disk has just made it, it would
+// report.
+void Copier::note_lackers(SeatSet without) {
+  flow_.without = without == 0 ? 0 : without | flow_.fresh_blanks();
+  flow_.scarcity = table_.scarcity_of(flow_.without);
 }
 
 void Copier::on_heard(SeatSet seats) {
@@ -94,7 +104,7 @@ void Copier::begin(Seat seat, Range offered, SeatSet without) {
   flow_.begin(seat);
   if (offered.first != kNoPosition) {
     flow_.from = offered.first;
-    flow_.scarcity = table_.scarcity_of(flow_.without = without);
+    note_lackers(without);
   }
   reporter_.on_server(offered);
 }
@@ -123,10 +133,14 @@ void Copier::on_report(Seat seat, const Report& report) {
   // Its sender has seen a silence that the frames alone may not show yet.
   has_company_ |= !report.holds && sender != own() &&
                   context_.now > flow_.heard_at() + 2 * context_.timing.frame + context_.timing.reaction;
+  // Its list is then of an earlier life, and what it lacks it has not missed.
+  const bool is_news = report.lost && !table_.listing(seat).lost;
+  if (is_news && sender != own()) table_.forget(seat);
+  if (is_news) standing_.is_young ? lengths_.on_blank(seat) : lengths_.on_old(seat);
   if (report.lost) table_.on_lost(seat);
   // Its sender could no longer take it back when the last chunk ended.
   const bool is_late = context_.now < passed_at_ + context_.timing.reaction + context_.timing.frame;
-  if (!report.holds && !(is_late && report.from == passed_.first) &&
+  if (!report.holds && !is_news && !(is_late && report.from == passed_.first) &&
       (table_.outlook(report.from, kAllSeats).holders & sender) != 0)
     lengths_.on_miss(seat);
   report.each([&](Range run, bool held) {
@@ -154,9 +168,12 @@ void Copier::on_stray(Seat seat, bool had_stopped) {
   begin(seat);
 }
 
-void Copier::on_head(const ChunkHead& head) {
+void Copier::on_head(ChunkHead head) {
   flow_.from = head.from;
-  flow_.scarcity = table_.scarcity_of(flow_.without = head.without);
+  note_lackers(head.without);
+  // It may since have got those.
+  const bool holds = head.from == kNoPosition || reporter_.stock(head.from).held;
+  head.without |= flow_.without & ~(holds ? own() : 0);
   reporter_.on_head(head);
 }
 
@@ -226,8 +243,9 @@ void Copier::poll_server(Alarm alarm) {
     // A disk with a higher limit can take only last messages there.
     if (const Position limit = table_.limit(standing_.present); need->range.first < limit)
       raise_limit(store(), limit);
-    made_ = sender_.fill(need->range, need->closed ? 0 : need->without,
-                         lengths_.bits_for(*need, standing_.grouped != 0));
+    const bool grouped = standing_.grouped != 0;
+    made_ = sender_.fill(need->range, need->closed ? 0 : need->without, lengths_.bits_for(*need, grouped),
+                         lengths_.most_bits(*need, grouped));
     if (made_.first < made_.end) continue;
     // The read has found damage, which calls for lists.
     table_.forget(context_.seat);
@@ -263,8 +281,9 @@ bool Copier::outbids() const {
 Nanos Copier::poll_offer(Alarm alarm, bool lists_come) {
   const bool was_server = flow_.server == context_.seat;
   // Every disk lacks the hole between two eras, so a lost disk's refill does not wait to hear who has that.
+  // But what a lost disk itself lacks up to the log's end is no hole.
   const Reporter::Gap& gap = reporter_.gap();
-  const int scarcest = spans_eras(gap.range) && table_.losers() != 0 ? 0 : gap.known;
+  const int scarcest = spans_eras(gap.range) && table_.losers() != 0 && !standing_.lost ? 0 : gap.known;
   const bool awaits = std::max(need_->scarcity, scarcest) > own_need_->scarcity;
   if (flow_.flows ? !outbids() : awaits || !(was_server || (is_first() && !lists_come))) {
     // They step in one by one. A server that has only come to the end of what it knew of goes first.

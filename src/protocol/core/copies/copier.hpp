@@ -75,7 +75,8 @@ class Copier {
  private:
   void take_stock(Range range);
   void on_stray(Seat seat, bool had_stopped);
-  void on_head(const ChunkHead& head);
+  void on_head(ChunkHead head);
+  void note_lackers(SeatSet without);
   void begin(Seat seat, Range offered = {kNoPosition}, SeatSet without = 0);
   void stop();
   void offer(Alarm alarm, bool goes_on);

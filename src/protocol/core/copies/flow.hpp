@@ -18,6 +18,12 @@ class Flow {
     flows = true;
     served = false;
   }
+  // The server has most likely heard that notice too, but its chunks name that disk only from the next but
+  // one.
+  void on_blank(Seat seat) {
+    blanks_ = fresh_blanks() | seat_bit(seat);
+    blank_at_ = context_.now;
+  }
   // An offer, or a frame of a chunk.
   void on_heard() {
     heard_at_ = context_.now;
@@ -32,6 +38,9 @@ class Flow {
   // A frame of a page that has no part in the refill. No chunk could have passed since its head.
   void on_other_page(bool is_head) { is_head ? before_page_ = silence_ : silence_ = before_page_; }
 
+  [[nodiscard]] SeatSet fresh_blanks() const {
+    return context_.now < blank_at_ + kUnnamedFrames * context_.timing.frame ? blanks_ : 0;
+  }
   [[nodiscard]] bool sends() const { return flows && server == context_.seat; }
   [[nodiscard]] bool is_known() const { return scarcity != kUnknown; }
   // Steering has had its share of the time, and waits for as long as there are chunks. In a log of many gaps
@@ -59,13 +68,14 @@ class Flow {
 
   Position from = kNoPosition;  // of the chunk under way
   int scarcity = kUnknown;      // of that, by its head or by this computer's table
-  SeatSet without = 0;          // by its head
+  SeatSet without = 0;          // by its head, and the notices since
   Seat server = kNoSeat;
   bool flows = false;   // its server is not known to have stopped
   bool served = false;  // a whole chunk has passed
 
  private:
   static constexpr int kPauseBits = 100;
+  static constexpr int kUnnamedFrames = 16;
   static constexpr int kSteeringCost = 6;
   static constexpr int kCredit = 16 * kSteeringCost;
   static constexpr int kMostDebt = 20 * kSteeringCost;
@@ -80,7 +90,9 @@ class Flow {
   Nanos heard_at_{};
   Nanos silence_{};
   Nanos before_page_{};  // of that, before the last such page
-  int debt_ = 0;         // in frames of chunks
+  Nanos blank_at_ = kLongAgo;
+  SeatSet blanks_ = 0;
+  int debt_ = 0;  // in frames of chunks
 };
 
 }  // namespace kestrel::protocol::core

@@ -95,7 +95,10 @@ Report Report::read(const can::Frame& frame, const Store& own) {
   Position& end = report.ends[report.runs - 1];
   const Position base = era_base(era_at(end - 1));
   const Position first = own.held_from(base).value_or(Range{end}).first;
-  if (first >= end) return report;
+  if (first >= end) {
+    end = base;
+    return report;
+  }
   const Position period = std::bit_floor(report.end_digits);
   const Position extent = own.held_below(end).value_or(Range{first, end}).end - first;
   if (extent >= period) return report;

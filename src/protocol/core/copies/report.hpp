@@ -26,7 +26,7 @@ struct Report {
   [[nodiscard]] can::Frame frame(const Plan& plan, std::uint32_t id, std::uint8_t salt) const;
   static Report read(const can::Frame& frame);
   // That gap then ends where it really does, if the reader's `own` disk shows which position has those
-  // digits.
+  // digits. If that has nothing of the later era, the gap ends before it: its sender may be the only holder.
   static Report read(const can::Frame& frame, const Store& own);
 
   // Calls `visit` with each run, and whether it is held.

@@ -206,7 +206,10 @@ void Reporter::on_chunk(Range range, bool more, bool needless) {
   vain_ = retold_ = 0;
   if (more) note_coming({range.end, range.end + 1}, flow_.without);
   if (expected == kNoPosition) {
-    if (has_skipped) on_miss({gap_below(range.first), range.first});
+    // It has started in the middle of last copies, which another disk has most likely got.
+    const bool can_wait = standing_.is_young && (flow_.without & needy_ & ~own()) != 0 &&
+                          std::popcount(flow_.without) == context_.plan.seats() - 1;
+    if (has_skipped && !can_wait) on_miss({gap_below(range.first), range.first});
   } else if (expected < range.first) {
     // Any other that has missed them says so too.
     table_.on_passed({expected, range.first}, standing_.present & ~own());
@@ -290,8 +293,10 @@ Nanos Reporter::poll_repeat(bool stopped) {
 
 Nanos Reporter::misses_chunks_at(bool outside) const {
   // If nobody has acknowledged its last frame, the buses may be dead, and the server goes on by itself.
+  // It first rests after those errors.
   const Line& line = transmitter_.line();
-  if (flow_.flows) return line.last_error() > line.last_heard() ? kNever : flow_.stopped_at();
+  const Nanos rest = line.last_error_but_one() > flow_.heard_at() ? context_.timing.lull : Nanos{};
+  if (flow_.flows) return line.last_error() > line.last_heard() ? kNever : flow_.stopped_at(rest);
   // Its report would outrank the first chunks for another disk.
   if (need_ && !lacks_need() && !standing_.adrift) return flow_.stopped_at(2 * context_.timing.lull);
   // In a group at work, the holders have its lists or its notice, and their offer may only be waiting.
