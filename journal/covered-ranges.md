@@ -41,8 +41,8 @@ At first a claim went straight into the manifest, and [could replace an accepted
 | Only the first holder keeps its claim out of the manifest. | With f = 2 a second disk can be shelved with it. So chunks must mark a claim. |
 | Claims are copied as ordinary entries. | Disks of 0.8.0 have up to a log file of entries below their limit, and all would be sent. |
 | A claim holds only each stream's highest message. | A part of it may become safe while the rest is overruled, and that part needs its own last message. |
-| A claim ends only in a round of all computers. | Beside a dead one it would never end, and each restart would make it again, window by window. |
-| **A claim holds all that no safe message supersedes, and ends on f+1 disks.** | It changes no stored format, and no frame of a run in which every range is covered. |
+| A claim ends on f+1 disks, even while a computer is away. | It was built first. But that computer may be the only one to have synced a cover there, and a tester got final answers that differed for good. |
+| **A claim holds all that no safe message supersedes, and ends on f+1 disks in a round of all computers.** | It changes no stored format. Beside a dead computer it never ends, and each start makes it again. So disks of 0.8.0, which cover nothing, cover their entries at once if f+1 have the same last messages. |
 
 In a sparse chunk each entry tells how many positions it skips, in 1 bit or about 6 + log2. With an absolute position, as in other pages, a setting of 8 bytes would take about 130 bits in place of 88.
 

@@ -63,6 +63,11 @@ void Durability::note_strays(const record::Holding& dropped, const Copies& copie
     const record::Position end = std::min(copies.end_of(first), dropped.end);
     const Holders& holders = copies.at(first);
     if (holders.accepted || delivered_.next_held(first) >= end) continue;
+    if ((holders.real | down) == 0) {
+      void_[first] = end;
+      continue;
+    }
+    calm_from_ = dropped.at;
     strays_.change(first, end, [&](Holders& stray) {
       stray = {.accepted = true, .real = holders.real | down, .listed = holders.listed};
     });
@@ -80,7 +85,16 @@ void Durability::follow_strays(const record::Holding& holding) {
   } else if (holding.kind == inventory) {
     strays_.change_all([&](Holders& stray) { stray.real = (stray.real & ~node) | (stray.listed & node); });
   }
-  if ((context_->vehicle.computers() & ~context_->situation.health().correct) != 0) return;
+  if (holding.kind == synced || holding.kind == inventory) calm_from_ = holding.at;
+}
+
+// The disks cover its place only after their refill and a round. An entry that is back sooner rightly wins.
+void Durability::void_strays(Nanos now) {
+  constexpr std::chrono::milliseconds kTimeToCover{250};
+  const Health& health = context_->situation.health();
+  if ((context_->vehicle.computers() & (~health.correct | health.bad_disks)) != 0) calm_from_ = now;
+  if (now < calm_from_ + kTimeToCover) return;
+  calm_from_ = now;
   for (const auto& [stray, alike] : strays_.by_holders()) {
     if (!stray.accepted || stray.real != 0) continue;
     for (const record::Position first : alike.firsts) void_[first] = strays_.end_of(first);
@@ -182,6 +196,7 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
     const auto part = context_->parts.lower_bound(floor<std::chrono::microseconds>(accept.at));
     if (part != context_->parts.end() && part->second.is_before("0.8.0"))
       old_end_ = std::max(old_end_, accept.position + 1);
+    if (strays_.by_holders().size() > 1) void_strays(accept.at);
     young_.add(submitted, accept.position);
     young_.forget_before(accept.at - *retention);
   }

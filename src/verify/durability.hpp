@@ -28,7 +28,8 @@ class Durability {
   void finish(const RecoveredLog& log);
 
   KESTREL_SAVED_EXCEPT((context_), accepted_, delivered_, delivered_first_, delivered_end_, young_, drops_,
-                       lost_, disks_, read_backs_, fetched_, latest_, old_end_, dropped_to_, void_, strays_);
+                       lost_, disks_, read_backs_, fetched_, latest_, old_end_, dropped_to_, void_, strays_,
+                       calm_from_);
 
  private:
   struct Disk {
@@ -47,6 +48,7 @@ class Durability {
   void judge_last_messages(const RecoveredLog& log, record::Position dropped_to);
   void note_strays(const record::Holding& dropped, const Copies& copies);
   void follow_strays(const record::Holding& holding);
+  void void_strays(Nanos now);
   [[nodiscard]] bool is_void(record::Position position) const;
   void judge_fetched(const record::Holding& fetched);
   void report_fetched(const record::Holding& fetched, const BlockDigests::Discrepancy& found);
@@ -69,10 +71,11 @@ class Durability {
   LatestFetches latest_;
   record::Position old_end_ = 0;  // of what releases before 0.8.0 accepted, which dropped last messages
   record::Position dropped_to_ = 0;
-  // First and end of what was delivered, never accepted, and on no disk at some time since the limit passed
-  // it. An old disk may bring it back, but it is no stream's last message.
+  // First and end of what was delivered, never accepted, and on no disk when the limit passed it, or for long
+  // since. An old disk may bring it back, but it is no stream's last message.
   std::map<record::Position, record::Position> void_;
-  Copies strays_;  // the rest of that kind. Each is marked as `accepted`, and `real` has who may hold it.
+  Nanos calm_from_{};  // since when every computer has worked, and no disk has been refilled
+  Copies strays_;      // the rest of that kind. Each is marked as `accepted`, and `real` has who may hold it.
 };
 
 }  // namespace kestrel::verify

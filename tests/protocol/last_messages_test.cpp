@@ -222,6 +222,16 @@ TEST_F(ClaimBench, ReplacesNothingOnceItsPlaceHasBeenCoveredWithoutIt) {
   for (const NodeId id : {0, 1, 2}) EXPECT_THAT(kept_by(id), ElementsAre(mode, sample));
 }
 
+TEST_F(ClaimBench, WaitsForAComputerThatMayAloneCoverItsPlace) {
+  node(2).store->write_last({0, node(2).store->retained_from()}, nullptr);
+  set_view(0b011);
+  run(500ms);
+  ASSERT_GT(chunks_with(lone), 0);
+  set_view(kComputers);
+  run(500ms);
+  for (const NodeId id : {0, 1, 2}) EXPECT_THAT(kept_by(id), ElementsAre(mode, sample));
+}
+
 // As firmware's may be: it has a limit and last messages, and no manifest.
 class PlainStore final : public Store {
  public:

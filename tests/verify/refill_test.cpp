@@ -148,6 +148,9 @@ TEST_F(LastMessage, IsNotReplacedByAnEntryWhoseOnlyDiskHasSinceBeenReplaced) {
   hold(kFcA, Held::unlisted, 0, lone + 1);
   replace(kFcA);
   ask(lone);
+  EXPECT_THAT(breaches(), IsEmpty());
+  traffic(300ms);
+  ask(lone);
   EXPECT_THAT(breaches(), ElementsAre("durability/latest-stale"));
 }
 

@@ -8,8 +8,11 @@
 The checker asked only once, as the limit passed an unaccepted entry, whether any disk had it, and not at all while a computer was down.
 
 **Fix.** The invariant is that *only a message that f+1 disks have synced takes an earlier one's place*. A claim is now kept apart from the manifest, in memory. Chunks and lists mark it, so that the disks which copy it only claim it too.
-A round ends it: the range is covered if f+1 disks have synced it, and lacked again if any disk covers it. The checker follows each unaccepted entry below the limit until no disk has it.
+A round ends it: the range is covered if all have answered and f+1 disks have synced it, and lacked again if any disk covers it. The checker follows each unaccepted entry below the limit until no disk has it.
 
-**Left, by reading.** A disk covers an empty stretch in one step, where a closing takes two. So suppose that it alone syncs that, and is then away while a shelved disk returns with an entry there and gives it to a third. The two would win, and the first would differ from them.
+**The first fix fell short twice,** as a tester showed. A disk covers an empty stretch in one step, so one that was away could be outvoted by two with a claim. A claim now wins only in a round of all computers.
+And the checker blamed a claim that was back before any disk had covered its place. It now waits for 250 ms without a refill.
 
-**Tests.** `test_a_shelved_disks_claim_replaces_no_accepted_last_message`, `ClaimBench.*`, `Cover.AClaimTakesNoPlaceAndLapsesAtARestart` and `Cover.PartOfAClaimKeepsItsOwnLastMessage`.
+**Left, by reading.** The only disk that has synced such a cover may itself be on a shelf during that round, and come back later. That takes two shelved disks and a third that fails to sync.
+
+**Tests.** `test_shelved_claims.py`, `ClaimBench.*`, `Cover.AClaimTakesNoPlaceAndLapsesAtARestart` and `Cover.PartOfAClaimKeepsItsOwnLastMessage`.

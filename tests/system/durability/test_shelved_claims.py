@@ -1,41 +1,81 @@
-"""A disk that has claimed an entry of its own below the retention limit, and comes back as an old disk."""
+"""A disk with an unaccepted entry of its own below the retention limit, which comes back as an old disk."""
 
 import shutil
 
+import pytest
 from runs import json_lines
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
+ACCEPTED, LONE = "60" * 8, "ba" * 8
+OTHERS = ["b", "c", "unit"]
 
-def test_a_shelved_disks_claim_replaces_no_accepted_last_message(kestrel, tmp_path):
-    streams = stream("camera", "unit", 1, "slow", bytes=256), stream(
-        "setting", "unit", 100, "slow", ground=True
-    )
-    head = "data_bitrate = 8_000_000\nhardware.disk_retention_s = 0.3"
-    vehicle = write_vehicle(tmp_path, "abc", ["unit"], *streams, head=head)
-    run, shelf = tmp_path / "run", tmp_path / "shelf"
-    disk, accepted, others = run / "disks/node-00", "60" * 8, ["b", "c", "unit"]
 
-    def fly(duration_s, *faults):
-        words = vehicle, write_scenario(tmp_path, duration_s, *faults), *["--resume"] * run.exists()
-        assert kestrel("run", *words, "--in-process", "--out", run, status=None).returncode == 0
+class Vehicle:
+    """The second setting reaches only the disk of a, and the limit passes it while a is off."""
 
-    def settings():
-        return [line["data"] for line in json_lines(kestrel("log", run).stdout) if "setting" in line.values()]
+    def __init__(self, kestrel, folder):
+        streams = stream("camera", "unit", 1, "slow", bytes=256), stream(
+            "setting", "unit", 100, "slow", ground=True
+        )
+        head = "data_bitrate = 8_000_000\nhardware.disk_retention_s = 0.3"
+        self.kestrel, self.folder, self.run = kestrel, folder, folder / "run"
+        self.file = write_vehicle(folder, "abc", ["unit"], *streams, head=head)
 
-    only_on_a = [fault("disk_full", 500, node=node, for_ms=60) for node in "bc"]
-    only_on_a += [fault("send", 505, stream="setting", data="ba" * 8), crash("a", 540)]
-    only_on_a += [crash(node, 540, restart_after_ms=50) for node in others]
+    def fly(self, duration_s, *faults, status=0):
+        words = self.file, write_scenario(self.folder, duration_s, *faults), *["--resume"] * self.run.exists()
+        self.kestrel("run", *words, "--in-process", "--out", self.run, status=status)
+
+    def begin(self, *faults):
+        only_on_a = [fault("disk_full", 500, node=node, for_ms=60) for node in "bc"]
+        only_on_a += [fault("send", 505, stream="setting", data=LONE), crash("a", 540)]
+        only_on_a += [crash(node, 540, restart_after_ms=50) for node in OTHERS]
+        self.fly(5, fault("send", 100, stream="setting", data=ACCEPTED), *only_on_a, *faults)
+
+    def fly_with_a_blank_disk(self, duration_s, *faults):
+        disk, shelf = self.run / "disks/node-00", self.folder / "shelf"
+        disk.rename(shelf)
+        self.fly(duration_s, *faults)
+        shutil.rmtree(disk)
+        shelf.rename(disk)
+
+    def settings(self):
+        lines = json_lines(self.kestrel("log", self.run, status=None).stdout)
+        return [line["data"] for line in lines if "setting" in line.values()]
+
+
+@pytest.fixture
+def vehicle(kestrel, tmp_path):
+    return Vehicle(kestrel, tmp_path)
+
+
+def power_off(at_ms):
+    return [crash(node, at_ms) for node in ["a", *OTHERS]]
+
+
+def test_a_shelved_disks_claim_replaces_no_accepted_last_message(vehicle):
     claim = [fault("disk_full", 4590, node=node) for node in "bc"] + [fault("restart", 4600, node="a")]
-    end = [crash(node, 4990) for node in ["a", *others]]
-    fly(5, fault("send", 100, stream="setting", data=accepted), *only_on_a, *claim, *end)
-    disk.rename(shelf)
-    fly(1)
-    assert settings() == [accepted]
-    shutil.rmtree(disk)
-    shelf.rename(disk)
-    fly(1.5)
-    fly(
-        3,
-        *(crash(node, at_ms, restart_after_ms=5, disk="empty") for node, at_ms in [("b", 200), ("c", 1600)]),
+    vehicle.begin(*claim, *power_off(4990))
+    vehicle.fly_with_a_blank_disk(1)
+    vehicle.fly(1.5)
+    swaps = [
+        crash(node, at_ms, restart_after_ms=5, disk="empty") for node, at_ms in [("b", 200), ("c", 1600)]
+    ]
+    vehicle.fly(3, *swaps)
+    assert vehicle.settings() == [ACCEPTED]
+
+
+def test_two_disks_do_not_outvote_the_one_that_has_synced_a_cover(vehicle):
+    vehicle.begin()
+    vehicle.fly_with_a_blank_disk(
+        0.801, {"kind": "disk_full", "node": "b", "at_power_on": True}, *power_off(800)
     )
-    assert settings() == [accepted]
+    # With one disk old and another missing, positions go back. But the disks must come to agree.
+    vehicle.fly(2, {"kind": "crash", "node": "c", "at_power_on": True, "restart_after_ms": 700}, status=1)
+    assert vehicle.settings() == [ACCEPTED]
+
+
+def test_a_claim_that_is_back_before_any_cover_is_no_loss(vehicle):
+    vehicle.begin()
+    vehicle.fly_with_a_blank_disk(0.004, *power_off(3))
+    vehicle.fly(1.5)
+    assert len(vehicle.settings()) == 1
