@@ -31,3 +31,5 @@ the node that delivered the message may be a sensor that is cut off while the er
 
 **Later.** The disks' union is not fixed with every computer present, since an old disk can return. So the proof is now
 [recorded on the disks](bugs/durability/final-replays-differ-after-old-disk-returns.md).
+
+A majority can seal after all, if each disk records from where it has lost nothing: see [ending-an-era](ending-an-era.md).

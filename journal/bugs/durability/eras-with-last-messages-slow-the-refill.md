@@ -1,12 +1,12 @@
 # eras-with-last-messages-slow-the-refill
 
-**Open.** It came with [covered ranges](../../covered-ranges.md), and 0.8.0 did not have it under a retention limit.
+It came with [covered ranges](../../covered-ranges.md), and 0.8.0 did not have it under a retention limit.
 
 **Found by** a tester (a model) as a slow refill, and then by the developer (a model) as a loss.
 
 **How it shows.** Of five computers one is dead. The group restarts many times, and each era leaves the last message of another stream. The four living disks are then replaced 250 ms apart.
 
-| eras | slowest refill at 0.8.0 | now | what breaks |
+| eras | slowest refill at 0.8.0 | before the fix | what breaks |
 | --- | --- | --- | --- |
 | 15 | 0.14 s | 0.23 s | Data gives way, and is refused. |
 | 35 | 0.16 s | 1.1 s | The same. |
@@ -16,6 +16,6 @@
 
 **Tried.** Ranges that have no last message are left out of the lists, which cures the usual case. To cover the holes too would end it, but the dead computer may have the only copy of an accepted entry there, and its return would then void that.
 
-**What would cure it.** A rule by which a majority can end an era. A closed hole is covered, so nothing else need change.
+**Fix.** A majority [ends each era](../../ending-an-era.md). A closed hole is covered, so nothing else had to change.
 
-**Test.** `test_swaps_lose_no_last_message_of_many_eras_beside_a_dead_computer`, an expected failure.
+**Test.** `test_swaps_lose_no_last_message_of_many_eras_beside_a_dead_computer`.

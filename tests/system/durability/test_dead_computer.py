@@ -1,11 +1,8 @@
 """Refills of a log whose eras ended while a computer was dead."""
 
-import pytest
-from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
-@pytest.mark.known_failure("restarts-beside-a-dead-computer", "durability/lost", "recovery/refill-time")
 def test_restarts_beside_a_dead_computer_do_not_slow_its_refill(simulate, tmp_path):
     """The swaps are three times as far apart as the spare capacity needs."""
     vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], [], stream("tick", "c0", 10, "slow"))
@@ -14,16 +11,13 @@ def test_restarts_beside_a_dead_computer_do_not_slow_its_refill(simulate, tmp_pa
     faults += [crash("c2", 300), fault("restart", back_ms, node="c2", disk="empty")]
     faults += [crash(f"c{n}", back_ms + 700 * (n + 1), restart_after_ms=5, disk="empty") for n in (0, 1)]
     summary = simulate(vehicle, write_scenario(tmp_path, back_ms / 1000 + 8, *faults), judged=False)
-    with known_breach():
-        assert summary["promises"]["durability"]["verdict"] == "held"
+    assert summary["promises"]["durability"]["verdict"] == "held"
 
 
-@pytest.mark.known_failure("restarts-beside-a-dead-computer", "recovery/refill-time")
 def test_an_earlier_era_does_not_slow_a_refill_beside_a_dead_computer(simulate, tmp_path):
     computers = [f"c{seat}" for seat in range(5)]
     vehicle = write_vehicle(tmp_path, computers, ["camera"], stream("image", "camera", 6, "slow", bytes=64))
     swap = fault("power_cycle", 41_000, for_ms=50, disk="empty", nodes=["c0"])
     faults = fault("power_cycle", 32_000, for_ms=100), swap, crash("c4", 41_050.01)
     summary = simulate(vehicle, write_scenario(tmp_path, 70, *faults), judged=False)
-    with known_breach():
-        assert summary["promises"]["recovery"]["verdict"] == "held"
+    assert summary["promises"]["recovery"]["verdict"] == "held"

@@ -116,11 +116,16 @@ def test_a_replay_across_a_restart_is_provisional_while_a_computer_is_missing(fe
     assert answer["provisional"] == len(before(log, 1 << 30))
 
 
-@pytest.mark.known_failure("only the missing computer could say that it has nothing more of the last era")
 def test_a_replay_becomes_final_although_a_computer_never_returns(fetch):
     into_the_second_era = "replay(0, (end >> 30 << 30) + 9)"
     answer, log = fetch(into_the_second_era, 6, power_cycle(200), crash("c", 206), ask_ms=4500)
     assert answer["entries"] == before(log, (answer["end"] >> 30 << 30) + 9)
+    assert answer["provisional"] is None
+
+
+@pytest.mark.known_failure("era-stays-open")
+def test_a_replay_becomes_final_although_a_computer_dies_as_the_group_restarts(fetch):
+    answer, _ = fetch("replay(0, end)", 2, power_cycle(200), crash("c", 229), ask_ms=1000)
     with known_breach():
         assert answer["provisional"] is None
 

@@ -5,7 +5,6 @@ import re
 import shutil
 
 import pytest
-from known import known_breach
 from runs import json_lines
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 
@@ -124,11 +123,6 @@ def test_analyze_allows_for_all_that_the_disks_keep(kestrel, simulate, tmp_path,
     assert refills["whole"] == 1 and refills["slowest_us"] / 1e6 > printed_s / 5
 
 
-@pytest.mark.known_failure(
-    "each era's last message is a run of its own in the lists, which slows the refill",
-    "durability/lost",
-    "timeliness/refused",
-)
 def test_swaps_lose_no_last_message_of_many_eras_beside_a_dead_computer(simulate, tmp_path):
     once = (stream(f"s{n}", "sensor", 1e6, "slow", ground=True) for n in range(80))
     faults = [crash("e", 300)]
@@ -137,5 +131,4 @@ def test_swaps_lose_no_last_message_of_many_eras_beside_a_dead_computer(simulate
         faults.append(fault("send", at_ms + 120, stream=f"s{n}", data="00" * 8))
     faults += [swap(node, 13_500 + 250 * place) for place, node in enumerate("abcd")]
     summary = simulate(five_computers(tmp_path, *once), write_scenario(tmp_path, 15.5, *faults), judged=False)
-    with known_breach():
-        assert summary["violations"] == 0
+    assert summary["violations"] == 0

@@ -93,16 +93,19 @@ def test_a_lone_computer_that_starts_first_sends_its_urgent_data(simulate, histo
     assert len(outcomes) > 60 and all(line["ev"] == "accept" for line in outcomes)
 
 
-@pytest.mark.known_failure("reboots-beside-a-dead-computer", "no_silent_failure/outcome-stands-still")
 @pytest.mark.parametrize("every_ms", [200, 300])
-def test_accepts_go_on_while_a_computer_reboots_beside_a_dead_one(simulate, history_of, tmp_path, every_ms):
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_accepts_go_on_while_a_computer_reboots_beside_a_dead_one(
+    simulate, history_of, tmp_path, every_ms, is_damaged
+):
+    """With a damaged disk no era can be ended."""
     vehicle = write_large(tmp_path, 3, 1, [stream("rate", "unit-0", 2)], control=20)
-    faults = crash("fc-2", 50), crash("fc-1", 100, every_ms=every_ms, restart_after_ms=5)
+    faults = [crash("fc-2", 50), crash("fc-1", 100, every_ms=every_ms, restart_after_ms=5)]
+    faults += [{"kind": "disk_corrupt", "node": "fc-1", "at_ms": 99}] * is_damaged
     summary = simulate(vehicle, write_scenario(tmp_path, 15, *faults), judged=False)
     outcomes = history_of(tmp_path / "run", "--event", "accept,refuse", "--from-ms", 10_000)
-    with known_breach():
-        assert summary["violations"] == 0
-        assert any(line["ev"] == "accept" and line["t"] < 14e6 for line in outcomes)
+    assert summary["violations"] == 0
+    assert any(line["ev"] == "accept" and line["t"] < 14e6 for line in outcomes)
     assert not any(line.get("reason") == "queue_full" and line["t"] < 15e6 for line in outcomes)
     # What is on no disk is unknown. That is what was sent in the last sync before each reboot.
     assert summary["unknown"] < 10 * summary["group_restarts"]

@@ -77,15 +77,18 @@ def test_no_patience_at_all_brings_no_doubt_while_every_computer_is_there(simula
     assert (state["rebuilds"], state["doubts"]) == (3, 0)
 
 
+@pytest.mark.parametrize("is_damaged", [True, False])
 def test_an_input_that_is_accepted_long_after_the_restart_is_not_missed(
-    simulate, history_of, vehicle, tmp_path
+    simulate, history_of, vehicle, tmp_path, is_damaged
 ):
+    """Unless a disk is damaged, the other two have ended the era, and the input is never accepted."""
     faults = [fault("sync_fail", 500, node=node, for_ms=110) for node in ("c1", "c2")]
     faults += [fault("link_down", 598, node="radio", for_ms=2000), crash("c0", 600, restart_after_ms=1400)]
     faults += [crash(node, 600, restart_after_ms=50) for node in ("c1", "c2")]
+    faults += [fault("disk_corrupt", 599, node="c1")] * is_damaged
     assert state_of(simulate(vehicle(), write_scenario(tmp_path, 3.5, *faults)))["in_step"] == COMPUTERS
     accepts = history_of(tmp_path / "run", "--event", "accept", "--stream", "command", "--from-ms", 2000)
-    assert any(line["pos"] < 2**30 for line in accepts)
+    assert any(line["pos"] < 2**30 for line in accepts) == is_damaged
 
 
 def test_retention_waits_for_the_next_checkpoint(kestrel, simulate, vehicle, tmp_path):

@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 from c_programs import compile_c, flags_for
-from known import known_breach
 from runs import json_lines, summary_of
 from sketches import stream, tables
 
@@ -214,6 +213,7 @@ def test_a_program_can_fetch_while_its_replica_waits_for_a_computer_that_is_gone
     edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
     with (example / "faults.toml").open("a") as file:
         file.write('\n[[fault]]\nkind = "crash"\nnode = "fc-b"\nat_ms = 2800.5\n')
+        file.write('\n[[fault]]\nkind = "disk_corrupt"\nnode = "fc-a"\nat_ms = 2699\n')  # so it is no witness
     edit(
         example / "totals.py",
         "    def on_in_step",
@@ -233,7 +233,7 @@ def test_a_programs_replay_does_not_outlast_its_replicas_patience(example, fly):
         file.write(tables("stream", [stream("radio.data", "radio", 0.5)]))
     (example / "faults.toml").write_text(
         'duration_s = 24\nfault = [{kind = "power_cycle", at_ms = 12100, for_ms = 50}, '
-        '{kind = "crash", node = "fc-c", at_ms = 12150.5}]'
+        '{kind = "crash", node = "fc-c", at_ms = 12150.5}, {kind = "disk_corrupt", node = "fc-a", at_ms = 12099}]'
     )
     alone = fly()["states"][0]["slowest_rebuild_us"]
     edit(
@@ -268,11 +268,8 @@ def test_it_compiles_for_a_cortex_m4_without_a_heap_or_exceptions(kestrel, root,
     assert re.findall(HEAP_OR_EXCEPTIONS + "|__throw", symbols) == []
 
 
-@pytest.mark.known_failure("state-waits-for-a-computer")
 def test_replicas_come_into_step_although_a_computer_never_returns(example, fly):
     edit(example / "faults.toml", 'disk = "empty"\nnodes = ["fc-a"]\n', "")
     with (example / "faults.toml").open("a") as file:
         file.write('\n[[fault]]\nkind = "crash"\nnode = "fc-b"\nat_ms = 2800.5\n')
-    in_step = fly()["states"][0]["in_step"]
-    with known_breach():
-        assert in_step
+    assert fly()["states"][0]["in_step"] == ["fc-a", "fc-c"]

@@ -78,6 +78,9 @@ void Reporter::survey() {
     const SeatSet without = outlook.without | own();
     Gap gap{range, likely_scarcity(outlook, own()), table_.scarcity_of(without),
             static_cast<SeatSet>((outlook.holders | outlook.unknown) & ~own())};
+    // Every disk lacks an era's open end, and a report of that would claim to lack the next era too. A
+    // computer that returns to a group calls for lists.
+    if (spans_eras(range) && standing_.grouped != 0) gap.holders &= standing_.present;
     // That is most likely the end of the log.
     if (range.end >= kLastPosition && outlook.holders == 0 && (without & ~needy) != 0)
       gap.likely = gap.known = table_.scarcity_of(own());

@@ -12,12 +12,13 @@ Archivist::Archivist(Follower& node, Member& member, const Vote& vote, const Fou
       member_(member),
       vote_(vote),
       founder_(founder),
-      closer_(node.context, node.frontier, node.transmitter, arena),
+      closer_(node.context, node.frontier, node.transmitter, journal.witness, arena),
       own_reader_(node.context, member.fetcher) {}
 
 void Archivist::on_synced(bool ok) {
   journal.on_synced(ok, confirmed_end());
   refiller.on_synced(ok);
+  if (node_.is_member()) journal.witness.begin_at(node_.machine.position());
 }
 
 void Archivist::note_kin(Decoded what, const can::Event& event) {
@@ -36,6 +37,13 @@ void Archivist::note_kin(Decoded what, const can::Event& event) {
     for_each_node(context_.plan.seats_in(only(what.owner)),
                   [&](Seat seat) { kin_.on_shown(context_.plan, context_.seat, seat, event.at); });
   }
+}
+
+void Archivist::note_founder(Decoded what) {
+  const KindRow::Owner owner = look_up<&KindRow::owner>(what.kind);
+  if (what.kind == Kind::data || what.is(Format::foreign)) return;
+  if (owner == KindRow::Owner::each_seat) journal.witness.on_heard(seat_bit(what.owner));
+  if (owner == KindRow::Owner::each_node) journal.witness.on_heard(context_.plan.seats_in(only(what.owner)));
 }
 
 // A holder sends nothing until it knows that a majority has its plan.
@@ -68,13 +76,17 @@ void Archivist::on_ask(Decoded what, const can::Event& event) {
     if (refiller.on_list(seat, page, group())) journal.flush();
     return;
   }
-  if (node_.has_log()) closer_.on_page(seat, page);
+  if (node_.has_log() && closer_.on_page(seat, page)) {
+    journal.flush();
+    refiller.on_closing();
+  }
   if (page.query == Query::mend) scribe.on_page(seat, page, refiller);
 }
 
 [[gnu::noinline]] void Archivist::on_frame(Decoded what, const can::Event& event) {
   refiller.on_frame(event.frame);
   note_kin(what, event);
+  if (journal.witness.listens()) note_founder(what);
   switch (what.kind) {
     case Kind::hello:
       refiller.on_hello(what.owner);
@@ -146,7 +158,13 @@ bool Archivist::on_told(Range safe, Position end, Nanos until) {
   return true;
 }
 
-void Archivist::on_log() {
+void Archivist::on_log(const Heard& heard) {
+  const Machine& machine = node_.machine;
+  if (heard.what.is(Format::founding)) {
+    journal.witness.on_founding(machine.era(), founder_.present(), founder_.follows(heard.event.frame));
+  } else {
+    journal.witness.on_snapshot(machine.era(), machine.position(), journal.last_entry_era());
+  }
   told_until_ = kLongAgo;
   journal.begin();
   journal.keep_commission();
@@ -171,6 +189,7 @@ bool Archivist::on_entries(Position first, std::span<const Entry> entries) {
   if (vote_.votes() && Growth::wanted_at(first) > journal.era()) [[unlikely]]
     grow_era(first);
   if (!has_view) return false;
+  journal.witness.on_view();
   for (const Entry& entry : entries) {
     if (!entry.is_view() || context_.plan.seats_in(entry.members()) == node_.view_seats) continue;
     journal.hurry();
@@ -207,7 +226,8 @@ Lister Archivist::lister() const {
           refiller.keeps_failing(),
           node_.trusted()
               ? node_.machine.era()
-              : std::min(journal.last_entry_era(), node_.has_log() ? node_.machine.era() : ~Era{0})};
+              : std::min(journal.last_entry_era(), node_.has_log() ? node_.machine.era() : ~Era{0}),
+          &journal.witness};
 }
 
 [[gnu::noinline]] void Archivist::write_withheld() {
@@ -240,8 +260,13 @@ void Archivist::want(Timers& timers, bool snapshot_passes) {
   if (member_.fetcher.fetching() && node_.trusted()) [[unlikely]]
     timers.add(own_reader_.poll([this] { return lister(); }));
   if (refiller.finds_other_closings()) closer_.compare(group().seats);
-  if (closer_.has_work()) [[unlikely]]
-    timers.add(closer_.poll());
+  if (closer_.has_work() || context_.now >= closer_.jury_due()) [[unlikely]]
+    timers.add(closer_.poll(group().seats));
+  timers.add(closer_.jury_due());
+  if (!node_.has_log() && founder_.hears_majority() && journal.witness.on_group_heard()) journal.flush();
+  // No announcement is due before an era's first view.
+  if (journal.witness.listens() && !is_marked()) [[unlikely]]
+    journal.sync_mark();
   if (servers.have_work()) {
     const bool eager =
         refiller.makes_good_a_loss() && !(context_.policy.refill_awaits_snapshot && snapshot_passes);

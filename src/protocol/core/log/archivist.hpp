@@ -25,7 +25,8 @@ class Archivist {
   void on_count(const Heard& heard);
   // They are about to be delivered. Returns whether any is a view.
   bool on_entries(Position first, std::span<const Entry> entries);
-  void on_log();
+  // That frame was a founding, or ended a snapshot.
+  void on_log(const Heard& heard);
   // A disk needs no log to count towards an accept. Without one, this is another computer's word on the era
   // at work, which holds `until` then. Returns whether it has taken that.
   bool on_told(Range safe, Position end, Nanos until);
@@ -49,6 +50,8 @@ class Archivist {
   [[nodiscard]] bool must_let_go() const {
     return !node_.is_member() && node_.chain.given() < node_.machine.position();
   }
+  // See Witness.
+  [[nodiscard]] bool is_marked() const { return journal.witness.is_marked() || journal.failing(); }
   [[nodiscard]] bool is_whole() const { return node_.trusted() && scribe.follows_on(); }
   // A computer that has just joined writes what came before only once another disk has announced that.
   [[nodiscard]] bool is_awaited_by_joiner() const {
@@ -83,6 +86,7 @@ class Archivist {
 
  private:
   void note_kin(Decoded what, const can::Event& event);
+  void note_founder(Decoded what);
   void on_ask(Decoded what, const can::Event& event);
   // `seats`: whose disks can be asked from now on.
   void on_disks(SeatSet changed, SeatSet seats);
