@@ -1,7 +1,7 @@
 """Compares each stream's gaps with the frames that it lost, over random faults, for several builds.
 
-journal/gateway-gaps.md has the results. A frame is *owed* a gap if it was not delivered, and a gateway heard it
-that ran on to the end. Runs that tell too few are sorted by how that gateway stood when it heard the frame.
+journal/gateway-gaps.md has the results. A frame is *owed* a gap if it was not delivered, and a gateway
+heard it that ran on to the end. Runs that tell too few are sorted by how that gateway stood then.
 """
 
 import argparse
