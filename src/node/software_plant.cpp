@@ -15,19 +15,11 @@ void Software::take_plant_output(const wire::Report& report) {
 double Software::sense(std::string_view output) const { return sensed_[plant_output(vehicle(), output)]; }
 
 void Software::actuate(std::string_view input, double value) {
-  held_inputs_.emplace_back(plant_input(vehicle(), input), value);
-  if (awake_ || node_state_.actuates_asleep) return write_held_inputs();
-  ++node_state_.held;  // the plant may be past this instant
-}
-
-void Software::write_held_inputs() {
-  for (const auto& [place, value] : held_inputs_) {
-    Claim& made = claim(Claim::Kind::actuate, {});
-    made.at = true_time();
-    made.position = place;
-    made.digest = std::bit_cast<std::uint64_t>(value);
-  }
-  held_inputs_.clear();
+  const std::size_t place = plant_input(vehicle(), input);
+  Claim& made = claim(Claim::Kind::actuate, {});
+  made.at = true_time();
+  made.position = place;
+  made.digest = std::bit_cast<std::uint64_t>(value);
 }
 
 }  // namespace kestrel::node

@@ -8,7 +8,7 @@
 
 **Fix.** The invariant: each list is sized by the plan. The room stops at eight frames for each of a snapshot's, plus all that a full bus carries in 400 ms and in one reaction for each of those. That process has 38 MB.
 
-**A first fix was wrong.** It kept only the eight. A tester (a model) then found a sensor that never rejoined, since 550 streams on one tick passed during each snapshot. The old room had hidden that the planner counts only the mean load.
+**A first fix was wrong.** It kept only the eight. A tester (a model) then found a sensor that never rejoined, since 550 streams on one tick passed during each snapshot. The old room had hidden that the planner counts only the mean load. That sensor is back as soon as in 0.8.0, which with some plans is 244 ms, and so late.
 
 **Cost.** None found. Vehicles whose snapshots have under about 5 kB gain nothing.
 
