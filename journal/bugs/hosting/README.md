@@ -17,6 +17,7 @@
 | [K33](K33.md): traffic between machines was not encrypted | closed | [`test_nothing_can_be_overheard_or_replayed`](../../../tests/system/hosting/test_token.py) |
 | [K34](K34.md): any user of the machine can reach `--socketcand` | no breach | [`test_the_protocols_frames_cannot_be_forged`](../../../tests/system/hosting/test_socketcand.py) |
 | [K56](K56.md): a socketcand client that closes at once loses its last frames | open | [`test_socketcand.py`](../../../tests/system/hosting/test_socketcand.py) |
+| [a-write-from-on-excluded-acts-late](a-write-from-on-excluded-acts-late.md) | closed | [`test_a_write_at_an_exclusion_that_comes_in_a_sleep_acts_from_its_instant`](../../../tests/system/hosting/test_plant.py) |
 | [any-user-can-use-socketcand](any-user-can-use-socketcand.md) | closed | [`test_only_the_runs_own_user_is_served`](../../../tests/system/hosting/test_socketcand.py) |
 | [async-callback-never-runs](async-callback-never-runs.md) | closed | [`test_a_callback_whose_body_would_never_run_fails_the_run`](../../../tests/system/hosting/test_stray_failures.py) |
 | [bus-gives-up-on-a-launcher-that-kills-slowly](bus-gives-up-on-a-launcher-that-kills-slowly.md) | closed | [`test_a_pause_hides_no_program_that_never_exits`](../../../tests/system/hosting/test_patience.py) |

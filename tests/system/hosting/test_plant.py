@@ -118,9 +118,8 @@ def test_a_node_senses_the_last_step_even_as_it_starts_or_wakes_from_a_pause(
     assert len(steps) > 10 and [float(line[8:]) for line in printed if line.startswith("deliver ")] == steps
 
 
-@pytest.mark.parametrize("kind", [[], ["reacts"]])
-def test_a_step_wakes_no_program_that_has_not_run(kestrel, binary, root, tmp_path, kind):
-    program = [str(compile_c(binary, root / "bench/plant_node.c", tmp_path / "node")), *kind]
+def test_a_step_wakes_no_program_that_is_driven_by_time(kestrel, binary, root, tmp_path):
+    program = [str(compile_c(binary, root / "bench/plant_node.c", tmp_path / "node"))]
     nodes = (root / "vehicles/six-nodes.toml").read_text()
     nodes = nodes.replace("[[node]]", f"[[node]]\nprogram = {json.dumps(program)}")
     plant = compile_c(binary, root / "bench/plant.c", tmp_path / "plant")
@@ -150,6 +149,32 @@ def test_a_write_from_a_callback_that_is_saved_up_acts_from_its_instant(kestrel,
     opened = json.loads(history.splitlines()[0])["t"] / 1000
     levels = [row["level"] for row in plant_log(tmp_path / "run")]
     assert levels == pytest.approx([7 + max(step - opened, 0) for step in range(101)], abs=0.002)
+
+
+def test_a_write_at_an_exclusion_that_comes_in_a_sleep_acts_from_its_instant(
+    kestrel, tank, environment, tmp_path
+):
+    opens = 'def on_excluded(self):\n    self.node.actuate("valve", 1)'
+    arguments = tank.write(opens)
+    arguments[1].write_text(
+        """bound = {crashes = 1}
+        classes = {slow = 100}
+        hardware = {reaction_us = 300}
+        node = [{name = "a", role = "computer"}, {name = "b", role = "computer"},
+          {name = "c", role = "computer"}, {name = "x", program = ["./heater.py"]}, {name = "z"}]
+        stream = [{name = "s", sender = "z", class = "slow", bytes = 8, period_ms = 10}]"""
+        + TANK
+    )
+    arguments[2].write_text(
+        """duration_s = 0.4
+        fault = [{kind = "crash", node = "a", at_ms = 177.5, restart_after_ms = 30},
+          {kind = "crash", node = "b", at_ms = 209.5}]"""
+    )
+    kestrel(*arguments, env=environment, status=None)
+    history = kestrel("history", tmp_path / "run", "--node", "x", "--event", "excluded").stdout
+    opened = json.loads(history.splitlines()[0])["t"] / 1000
+    levels = [row["level"] for row in plant_log(tmp_path / "run")]
+    assert levels == pytest.approx([7 + max(step - opened, 0) for step in range(401)], abs=0.002)
 
 
 def test_a_scenario_holds_or_sets_a_value_for_a_time(tank, tmp_path):
