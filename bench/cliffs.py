@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times the inputs that the simulator finds hardest, on one core, for docs/speed.md.
 
-Each build needs the targets kestrel and kestrel_api. Several builds take turns, and are compared with the first.
+Each build needs the targets kestrel and kestrel_api. Several take turns, and are compared with the first.
 """
 
 import argparse

@@ -52,7 +52,7 @@ Two of these changes broke something, and a tester found both by running old aga
 ## What stands in the way
 
 - **The start.** Three quarters of its instructions are the analyses behind one line of warning, and most of those refine bounds that are already within their deadlines. A search that needs only yes or no could skip that. But the planner now relies on the same answers, so it must be exact for chains and half-sent messages too.
-- **The fleet's 8%** is not traced. Six vehicles had the same turns on both builds, and the untrained new one had no more samples. So the next thing to try is a profile of the trained builds, with the order of the runs reversed.
+- **The fleet's 8%** is not traced. Six vehicles had the same turns on both builds, and the untrained new one had no more samples. One guess is the training, whose light vehicles now fly with consent, unlike Kestrel-9. The next thing to try is to train on the mission too, and to reverse the order of the runs.
 - **The lag.** Eight such cores carry twenty vehicles at only 1.2 times real time, so a burst is made up slowly. A third of the samples are the kernel's hand-overs. [One address space](../experiments/speed/README.md#against-080) would gain 1.17.
   A listener's data frame takes 770 instructions, 27% of those of one process, and no line of the core has over 2.3% of them.
 - **Classic noise.** A disturbed frame is simulated bit by bit from its start. Before these changes that clocked nine gates and nine to thirteen controllers a bit. To leap to the first flip would need the gates' state there, in closed form.
