@@ -63,5 +63,6 @@ One rule came after that table: what a member has thinned from a babble stays it
 
 - `gaps-count-too-many` and `overrun-gap-is-an-estimate`. Reading the missed log would cure the first.
 - `unsteady-stream-behind-a-long-stall`. To presume frames of a stream that keeps no pace would give a device that sends on change a false gap at each long stall.
+- `babble-hides-a-silence`, which 2 of 1,200 campaign runs on `pair.toml` met. A silence is measured against the period, though a babble's frames come far closer. Next, measure it against the step of the run before it.
 - A gateway remembers 16 runs of a stream. One that skips more often than that in a single absence can hide the other's oldest silence.
 - If the standby is deaf during a member's overrun, and that member is deaf from the instant that it wakes, later readings can still explain the overrun.

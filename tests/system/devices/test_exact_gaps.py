@@ -303,3 +303,12 @@ def test_a_long_stall_beside_a_deaf_gateway_tells_of_a_streams_first_frame(count
     assert told[0] >= lost[0] > 0 and lost[1]
     with known_breach():
         assert told[1]
+
+
+@pytest.mark.known_failure("babble-hides-a-silence", "no_silent_failure/reading-lost")
+def test_a_gateway_that_was_out_tells_of_a_babble_that_only_it_heard(counts):
+    babble = 'kind = "babble", node = "wheel", own_frames = true, at_ms = 200, for_ms = 20'
+    faults = cut("gw-a", 100, 200), babble, deaf("gw-b", 205, 3)
+    told, lost = counts(f"{SPEED}period_ms = 10", *faults, duration_s=2, nodes=PAIR, judged=False)
+    with known_breach():
+        assert told[0] >= lost[0]
