@@ -34,13 +34,15 @@ These cure a traced run each, and do not move that set.
 
 | cause | cure | run |
 | --- | --- | --- |
-| An old disk's first report counted as a missed chunk, so the chunks had 5 frames in place of 9. | The news of a loss is no miss. | `slow-start` |
+| An old disk's first report counted as a missed chunk, so the chunks had 5 frames in place of 9. | The news of a loss is no miss, and an old disk gets longer first chunks than a blank one. Past the limit, 9 of 121 seeds then lose where 64 did. For blank disks too, the first set lost 61. | `slow-start` |
 | A disk that had missed the notice kept the lost disk's old list. | That disk's first report voids it. | 31002161 |
 | A copy that was only presumed of an old disk was in no doubt. | It is, and so goes first. | 31002161 |
 | After each dead spell a disk reported while the holder still rested from its errors. That took a twentieth of the time. | It waits one lull more after two errors. | 63526 |
 | Without a group, claims took another 3%. | Nobody claims a bus that has no data. | 63526 |
 | A blank disk could not place the end of a holder's gap between eras. So it believed that nobody had the later era, and never asked for it. | It takes that era for unknown. | 31000919, at 75% of the time |
 | A second computer's ask for the same mend ranked below the page, and went before it could be taken back. The page was then sent twice, for 4 ms. | The server ignores an ask so soon after that page. | 31001686, likewise |
+
+Chunks of last copies could also run to 15 frames, which a test met. They now end within 14.
 
 No cure adds a frame or changes a format. A computer that starts without a group calls its first round about 0.4 ms later.
 
@@ -59,6 +61,26 @@ No cure adds a frame or changes a format. A computer that starts without a group
 | Longer first chunks; all chunks a sixth longer or shorter | FF, LL | 72 against 69 of the first set; 384 and 392 against 392 |
 | A report that is stuck in its mailbox is taken back. | G | It was a wrong guess: the reports were made after the buses had returned. |
 
+## Results
+
+These are `fresh.py`'s plans, on which no choice was made. Before this work, the seeds from 31000000 lost the same 19 plans as 0.8.0's figure has. "Now" includes the same day's other changes of the core.
+
+| seeds | build | plans | lose | messages | of those plans, with a rare fault |
+| --- | --- | --- | --- | --- | --- |
+| from 50000000 | before | 3,962 | 15 | 607 | 3 |
+| | now | 3,966 | 10 | 400 | 2 |
+| from 60000000, with `--retention` | before | 2,000 | 5 | 441 | at least 1 |
+| | now | 2,000 | 8 | 437 | 2 |
+
+Neither difference is beyond chance. With `--timeline`, whose fit is finer and so harder, a build without the last three changes lost 15 of the first kind.
+
 ## What is still lost
 
-About one fresh plan in 270 still loses messages.
+**The goals of no loss beside a rare fault, and of none that only retention brings, are both missed.**
+
+| plans | arithmetic, by `bound.py`, or the lead |
+| --- | --- |
+| 50000461, a power cycle; 50002335, reboots | They need 26 entries of time where 27 can be used, and 83 where 85 can. That leaves no time for a single notice or report. |
+| 50002855, a power cycle | It needs 114 of 190. It was not traced. |
+| Six more with reboots or cuts every 3,000 to 11,000 bit times, and 50002772 with flickers | The six need 45 to 70% of the usable time, so arithmetic does not excuse them. |
+| The eight with retention | Each seed keeps all without it, though its swaps then come at other times. 60001061 has a cut every 34 ms, and loses over 150 messages before and now. Trace that one first. |

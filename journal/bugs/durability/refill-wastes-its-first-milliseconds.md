@@ -8,6 +8,6 @@
 
 **Fix.** The invariant is that *while last copies pass, no frame goes that tells the holder nothing new*, and that a table counts on no copy of which the disk has not told, or not in this life.
 
-**Still open.** About one plan in 270 [still loses](../../starts-of-a-refill.md#what-is-still-lost).
+**Still open.** About one plan in 400 [still loses](../../starts-of-a-refill.md#what-is-still-lost).
 
 **Tests.** `test_a_short_refill_loses_nothing_inside_the_limits`, `test_swaps_at_the_promised_pace_need_no_agreement_on_who_lacks_what`, the inputs `old-disk-misses-its-last-chunks` and `half-filled-disks-send-first`, `Chunks.ComeWholeToANewReader…`, `Mending.SendsNoPageAgain…`, `ReportsAcrossEras.TellWhereAGapEnds…` and `Table.PutsFirstWhatIsOnlyPresumedOfAnOldDisk`.
