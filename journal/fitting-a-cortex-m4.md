@@ -98,3 +98,10 @@ These lost:
 - One copy of that loop, out of line, saves 80 bytes more, and costs 140 instructions. Sifting five syndromes before any branch costs 130.
 - A filter before `Transmitter::has` cost 75 instructions, since the tag is usually there.
 - No scheduling in the two files at `-O2`, and another value of `kLongAgo`, gained nothing.
+
+Later cures took a sensor to 76,971 bytes and 33,012 of RAM, and a computer's submits past two of their ceilings. One set of flags could no longer serve both, but they lack different things.
+
+| change | gain | cost |
+| --- | --- | --- |
+| A sensor's codec and search are compiled for size | 888 bytes of flash | Its longest submit takes 6,326 instructions in place of 5,794, of the 7,000 allowed. |
+| A computer has four more files at `-O2` | 100 instructions of a submit, and 296 of a reply to urgent data | 11 kB of its flash |

@@ -83,7 +83,7 @@ class Content {
     return __builtin_bswap32(word) << bit % 8 >> 8;
   }
 
-  [[nodiscard, gnu::always_inline]] Syndrome sum_before(unsigned bit) const {
+  [[nodiscard]] Syndrome sum_before(unsigned bit) const {
     return sums_[bit / 8] ^ weight_of(bit / 8, bytes_[bit / 8] & 0xFF00U >> bit % 8);
   }
 
@@ -193,7 +193,9 @@ class Search {
       const unsigned before = stuffed_before_[i] / 2;
       const Syndrome shift = content_.shift(before, stuffed_before_[i] % 2);
       const std::uint16_t* weights = &kWeight[before - kRun - 1];
+#ifndef __OPTIMIZE_SIZE__
 #pragma GCC unroll 5
+#endif
       for (unsigned flip = 0; flip < kRun; ++flip) {
         if (targets_.has(shift ^ weights[flip])) return true;
       }

@@ -127,7 +127,8 @@ def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):
     for flags, _, sources in (line.partition(" -I. -Isrc -c ") for line in lines[:-1]):
         assert sources == "..." or all((root / source).exists() for source in sources.split())
         printed |= {Path(source).name: flags.split() for source in sources.split()}
-    assert printed == {name: port.COMMON + more for name, more in (port.TUNED | {"...": port.SMALL}).items()}
+    measured = port.TUNED | port.FAST | {"...": port.SMALL}
+    assert printed == {name: port.COMMON + more for name, more in measured.items()}
     assert lines[-1].split() == [*port.COMMON, *port.LINKING, "..."]
 
 
