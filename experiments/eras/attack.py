@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Restarts beside missing computers, with old, blank and damaged disks and returns, all inside the stated limits.
+"""Restarts beside missing computers, with old, blank and full disks, and returns.
 
     attack.py PROGRAM FIRST_SEED SEEDS FOLDER
 
@@ -22,7 +22,7 @@ def table(row: dict) -> str:
 
 
 def vehicle(draw: random.Random, computers: list[str]) -> str:
-    hardware = draw.choice(
+    hardware: dict = draw.choice(
         [
             {},
             {},

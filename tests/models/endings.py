@@ -38,7 +38,7 @@ BLANK = Disk(witness=False, era=-1)
 
 
 def endings(n: int, restarts: int, losses: int, off: str | None = None) -> tuple[int, list[str] | None]:
-    """An era's end beside missing computers. Can the place of its last message be closed, and that be accepted?
+    """An era's end beside missing computers. Can its last message be both closed out and accepted?
 
     The disks of f computers may be replaced by blank ones or by any earlier copy, and be put back. A restart
     finds at most f computers missing or old.

@@ -267,14 +267,23 @@ def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
     assert losses(fly(root / "vehicles/streams-1000.toml", faults)) == []
 
 
-@pytest.mark.known_failure(
+TOO_SOON = pytest.mark.known_failure(
     "four disks go at once, before a refill beside repeated rejoins has ended", "durability/lost"
 )
+
+
+@pytest.mark.parametrize("others_ms", [3000, pytest.param(2000, marks=TOO_SOON)])
 def test_an_old_disk_is_refilled_although_the_first_computer_never_stays_for_a_census(
-    kestrel, fly, nine, tmp_path
+    kestrel, fly, nine, tmp_path, others_ms
 ):
     old = {"kind": "crash", "node": "dh-b", "at_ms": 600, "restart_after_ms": 20, "disk": "old"}
-    others = {"kind": "power_cycle", "at_ms": 3000, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[:4]}
+    others = {
+        "kind": "power_cycle",
+        "at_ms": others_ms,
+        "for_ms": 10,
+        "disk": "empty",
+        "nodes": COMPUTERS[:4],
+    }
     assert fly(nine, [*flapping("fc-a", 70), old, others])["passed_limit"]
     log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
     assert [line["pos"] for line in log[:2000]] == list(range(2000))

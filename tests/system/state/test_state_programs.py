@@ -233,7 +233,8 @@ def test_a_programs_replay_does_not_outlast_its_replicas_patience(example, fly):
         file.write(tables("stream", [stream("radio.data", "radio", 0.5)]))
     (example / "faults.toml").write_text(
         'duration_s = 24\nfault = [{kind = "power_cycle", at_ms = 12100, for_ms = 50}, '
-        '{kind = "crash", node = "fc-c", at_ms = 12150.5}, {kind = "disk_corrupt", node = "fc-a", at_ms = 12099}]'
+        '{kind = "crash", node = "fc-c", at_ms = 12150.5}, '
+        '{kind = "disk_corrupt", node = "fc-a", at_ms = 12099}]'
     )
     alone = fly()["states"][0]["slowest_rebuild_us"]
     edit(
