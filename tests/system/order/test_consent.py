@@ -89,7 +89,6 @@ def test_a_vouch_has_more_hash_where_there_is_room(kestrel, tmp_path, head, peri
         for name, entry in CORPUS.items()
         if "consent = false" in files_of(name)[0].read_text()
         and not entry.keys() & {"loses_data", "known_loss"}
-        and name != "slow-start-of-a-short-refill"  # half its seeds meet a known loss, under either rule
     ],
 )
 def test_a_stored_run_of_the_veto_keeps_every_promise_with_consent(simulate, tmp_path, name):
