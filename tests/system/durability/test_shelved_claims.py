@@ -31,15 +31,16 @@ class Vehicle:
         only_on_a += [crash(node, 540, restart_after_ms=50) for node in OTHERS]
         self.fly(5, fault("send", 100, stream="setting", data=ACCEPTED), *only_on_a, *faults)
 
-    def fly_with_a_blank_disk(self, duration_s, *faults):
+    def fly_with_a_blank_disk(self, duration_s, *faults, settings_then=None):
         disk, shelf = self.run / "disks/node-00", self.folder / "shelf"
         disk.rename(shelf)
         self.fly(duration_s, *faults)
+        assert settings_then is None or self.settings() == settings_then
         shutil.rmtree(disk)
         shelf.rename(disk)
 
-    def settings(self):
-        lines = json_lines(self.kestrel("log", self.run, status=None).stdout)
+    def settings(self, status=0):
+        lines = json_lines(self.kestrel("log", self.run, status=status).stdout)
         return [line["data"] for line in lines if "setting" in line.values()]
 
 
@@ -55,7 +56,7 @@ def power_off(at_ms):
 def test_a_shelved_disks_claim_replaces_no_accepted_last_message(vehicle):
     claim = [fault("disk_full", 4590, node=node) for node in "bc"] + [fault("restart", 4600, node="a")]
     vehicle.begin(*claim, *power_off(4990))
-    vehicle.fly_with_a_blank_disk(1)
+    vehicle.fly_with_a_blank_disk(1, settings_then=[ACCEPTED])
     vehicle.fly(1.5)
     swaps = [
         crash(node, at_ms, restart_after_ms=5, disk="empty") for node, at_ms in [("b", 200), ("c", 1600)]
