@@ -51,11 +51,12 @@ def test_a_computer_that_always_dies_as_it_records_a_call_uses_up_no_eras(
 def test_nor_do_hundreds_of_its_lives_where_messages_have_consent(
     simulate, history_of, tmp_path, node, down_ms
 ):
-    """A seed takes one to three skips, however long the run. One in each life would be 10,000 eras."""
+    """A skip in each life would be 10,000 eras."""
     faults = fault("power_cycle", 100, for_ms=10, disk="empty", nodes=["c1"]), crash(
         node, 111, every_ms=25, restart_after_ms=down_ms
     )
-    assert 0 < eras_used(simulate, history_of, tmp_path, 6, *faults, head="") <= 3 * 51
+    soon, later = (eras_used(simulate, history_of, tmp_path, seconds, *faults, head="") for seconds in (1, 6))
+    assert 0 < later <= soon <= 102
 
 
 @pytest.mark.known_failure("each founding takes a number for each computer, of 2^23")
