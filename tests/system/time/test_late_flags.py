@@ -203,6 +203,15 @@ def test_a_submit_from_on_accept_is_dated_from_its_call(fly, heater, history_of,
         assert summary["max_latency_us"]["attitude"] < 500 + 60 and summary["violations"] == 0
 
 
+@pytest.mark.known_failure("consent-slows-a-lone-message")
+def test_a_submit_from_on_accept_is_as_quick_with_consent(fly, heater, tmp_path):
+    summary = fly(answering(heater, tmp_path, True), 4)
+    slowest_us = summary["max_latency_us"]["attitude"]
+    assert summary["violations"] == 0 and slowest_us <= 624, slowest_us
+    with known_breach():
+        assert slowest_us < 500 + 60
+
+
 def test_with_a_pulse_a_submit_from_the_first_view_is_on_time(fly, heater, tmp_path):
     program = """
         def on_view(self, view):
