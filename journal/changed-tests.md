@@ -782,3 +782,39 @@ The lead developer, a model, made only the first of these changes.
 | Both checkers' `refused`, for a leaver that a fault has put out | Gentler, and excused. It covers only the reason `excluded`, at a leaver that was not correct throughout the last 20 ms. |
 | `test_links_and_empty_folders_travel…` | As strict for the verdict and the file's name, and it has one more case. Gentler in that one message need not name its seed. |
 | The marks that went with the choice of cables | Stricter. |
+
+## With consent, in 0.9.0
+
+A second reader (a model), who wrote none of the changes, read 1ac6b905 to 9940b9dd. It made about twenty single runs by hand, and ran no suite.
+It ruled eleven changes gentler. Seven are undone, and four still stand, since they need changes to the C++. The undoing has had no second reader.
+
+| change | ruling | why | state |
+| --- | --- | --- | --- |
+| `swaps-new-disk-keeps-losing-its-links` is allowed 298 ms for telemetry and 308 ms for bulk. | Gentler | Both classes had to keep their deadlines, and they now do again, at 46 and 88 ms. | **Undone.** The two figures are gone. |
+| `short-refill-at-the-limit` and `slow-start-with-a-retention-limit` have new seeds. | Gentler | The seeds were changed to aim a loss again, but its marks have since gone, so two passing fault tests are left with other seeds. | **Undone.** Seeds 3 and 2470220 are back, and pass. |
+| `test_consent.py` leaves out `slow-start-of-a-short-refill`. | Gentler | No known loss excuses it any longer, and it passes with consent. | **Undone.** It is flown with consent, and passes. |
+| `test_a_shelved_disks_claim…` lost its check of the log after the blank disk's flight, and takes any exit status of `log`. | Gentler in these two points | The check passes and `log` exits 0 there, while the rest of the test is stricter. | **Undone.** Both checks are back, and pass. |
+| `forgetful-voter-1` is marked for 5 breaches, over its ceiling of 4. | Gentler | It is a real cost of a fix of wrong bytes, marked as docs/testing.md allows. | **Still stands.** It needs a cheaper veto on a full bus. |
+| `assents-outrun-a-sender-after-an-outage` is marked for 24 restarts, over 17. | Gentler on restarts, stricter on bytes | Every try may now restart the group, so the count bounds nothing, but none may deliver wrong bytes. | **Still stands.** The simulator must first record `garbled` on CAN FD. |
+| The test of a submit from `on_accept` has `consent = false`. | Gentler | The vehicle as written now takes 624 µs for a limit of 560, and no test bounds that. | **Undone as a test.** It is also flown with consent, as an expected failure of 560 with a ceiling of 624. The delay is the open issue `consent-slows-a-lone-message`. |
+| The test of a computer that dies as it records a call has `consent = false`. | Gentler | Its twin with consent allows 153 eras for 102, and does not compare a short run with a long one. | **Undone.** The twin is held to `later <= soon <= 102`, over 1 s and 6 s. All four cases pass, with 51 to 102 eras. Other seeds were not tried. |
+| The checker excuses `gap-not-due` while an absence is unanswered. | Gentler | It now passes a count that is too high, which the row `gaps-count-too-many` calls a bug. | **Still stands.** It needs `lacks_answer` taken out of the checker. |
+| With consent, the simulator records `garbled` for a misread frame before the consent. | Gentler | A short message once had check bytes that made such a frame void, and now its misreading excuses a restart. | **Still stands.** The simulator must record it only where a stream would have no check bytes without consent. |
+| `slow-eras` with seed 10 and `stale-commit-spoils-a-hold-back` lost their marks by chance. | Stricter as tests, gentler as a record | Neither was aimed again, and the first was the test of late rejoins while computers keep restarting. | **Undone.** Seed 37 of `slow-eras` has six late rejoins. Seed 33 of the other has the same late removal as before, which the checker now labels `removal-needs-a-returning-computer`. Both are expected failures under their old ceilings, and the old seeds must pass. |
+
+The other changes are as strict or stricter.
+
+| change | ruling | why |
+| --- | --- | --- |
+| 56 stored runs, the veto's own tests, and the tests that count its frames have `consent = false`. | As strict | They keep their frames, faults and limits, and the corpus is also flown with consent, though the six stored bugs are not. |
+| The first submit of `test_waking.py` has `consent = false`. | As strict | Its bug still shows, where consent would hide it. |
+| Three tests of an open era gain a damaged disk. | As strict | One dead computer no longer leaves an era open, and the assertions stay. |
+| `CrcEscape.NoPairOfFlips…` adds 100 seeds with longer faults. | As strict | Only the count of frames reached needs them, and the first 300 seeds are judged as before. |
+| The musterer's test of a cut cable is replaced, and `ReportsAcrossEras` expects an earlier end. | As strict | Each required what was the bug, and each still requires an exact answer. |
+| The claim in `Cover`, the gateway's firmware, the printed flags, one mutant and the unit benches follow new interfaces. | As strict | They expect the same or more. |
+| `failed-node-claims-a-cable`, the sensor on the other cable, and the old disk without a census are aimed again. | As strict | Each bug keeps an expected failure, and the old inputs stay. |
+| The adversary pauses computers in turn, and the aims forge consents. | Stricter | Both reach more faults, although the adversary's seeds now give other climbs, so its counts do not compare with older ones. |
+| The `known_loss` of three short refills is gone, and the sweep has two inputs and no mark. | Stricter | No seed of 120 may lose inside the limits, though some still lose past them, as seed 2 of `slow-start-of-a-short-refill` does. |
+| Other marks and lines of known failures are gone, five stored bugs are cured, and three plans moved to `KEPT`. | Stricter | The same inputs must now pass, and flash and instructions have their first budgets again. |
+| The checkers of void entries and lost readings, the invariant of repeats, and two invariants of endings. | Stricter | Each keeps what it blamed before, and blames more. |
+| Three tests that were added in this round were changed or removed. | As strict as before the round | None of them existed at 1ac6b905, but the FD sensor's 20 bytes a byte is now asked of 1,000 streams, since 200 need about that much. |
