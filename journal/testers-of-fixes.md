@@ -20,6 +20,20 @@ At 0.8.0 most of the worst bugs lay where two features meet, and random campaign
 Every batch had a find within half an hour, and nearly every larger one had a regression. The cheapest method was the best: the same input on both builds.
 Three times a tester ruled that a test or an invariant had become gentler, and each was put back. Two later rulings were met afterwards: the test of flash has its 76,100 bytes again, and the invariant of repeats moves a lone computer's window only while `Line::alone` holds.
 
+The changes after b2214f02 went to further model testers.
+
+| change | finds | of those, regressions | what became of them |
+| --- | --- | --- | --- |
+| Consent | 2 | 2 | Late ticks on stock adapters are cured. A needless exclusion is open. |
+| Claims | 2 | 1 | Both cured, with two cases left by reading. |
+| A joiner's room, and waking at a plant's step | 2 | 2 | Both cured. |
+| [Gateways' doubts](gateway-doubts.md), and states | 4 | 3 | Open: two false gaps, a missing one, and an oversize state that is silent in firmware. |
+| Votes and rests | 3 | 1 | Open: wrong bytes at a babbler, and two needless exclusions. |
+| Announcing over the cross-link | 1 | 1 | Open: accepts up to 5 ms late. |
+| [Ending an era](ending-an-era.md) | 2 | 2 | Open: both drop accepted messages from final replays. |
+
+Twelve of these sixteen finds were regressions. Most of the open ones came too late for a cure to be tested in its turn.
+
 ## Cures that stay although they brought a bug
 
 A cure stays if the bugs that it ends need less to happen than the one that it brings.

@@ -31,6 +31,7 @@
 | [checker-does-not-judge-fetches](checker-does-not-judge-fetches.md) | partly open | [`test_the_checker_judges_what_was_fetched`](../../../tests/system/durability/test_fetching.py) |
 | [checker-excuses-outlast-their-cause](checker-excuses-outlast-their-cause.md) | closed | [`test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts`](../../../tests/system/checking/test_outside_restarts.py) |
 | [checker-passes-what-stands-still](checker-passes-what-stands-still.md): hangs ended in "All promises held" | closed | [`Standstill.AFetchThatGivesNothingForSecondsFails`](../../../tests/verify/standstill_test.cpp) |
+| [checker-walks-a-skipped-era](checker-walks-a-skipped-era.md) | open | [`test_shelved_claims.py`](../../../tests/system/durability/test_shelved_claims.py) |
 | [crash-at-a-resumed-first-view-breaks-recovery](crash-at-a-resumed-first-view-breaks-recovery.md) | closed | [`Life.ThatCrashesInTheInstantOfItsFirstLinesIsOver`](../../../tests/verify/excuses_test.cpp) |
 | [early-kill-then-added-node-breaks-membership](early-kill-then-added-node-breaks-membership.md) | closed | [`test_a_node_that_is_added_before_the_record_has_any_history_is_no_failed_one`](../../../tests/system/checking/test_resumed_runs.py) |
 | [errors-before-a-reboot-excuse-later-missed-deadlines](errors-before-a-reboot-excuse-later-missed-deadlines.md) | closed | [`test_errors_before_a_reboot_excuse_nothing_after_it`](../../../tests/system/checking/test_no_false_pass.py) |

@@ -13,6 +13,6 @@ A round ends it: the range is covered if all have answered and f+1 disks have sy
 **The first fix fell short twice,** as a tester showed. A disk covers an empty stretch in one step, so one that was away could be outvoted by two with a claim. A claim now wins only in a round of all computers.
 And the checker blamed a claim that was back before any disk had covered its place. It now waits for 250 ms without a refill.
 
-**Left, by reading.** The only disk that has synced such a cover may itself be on a shelf during that round, and come back later. That takes two shelved disks and a third that fails to sync.
+**Left, by reading.** The only disk that has synced such a cover may itself be on a shelf during that round, and come back later. That takes two shelved disks and a third that fails to sync. It is [open](shelved-cover-loses-to-a-claim.md), as is [a claim beside a dead computer](claim-never-ends-beside-a-dead-computer.md).
 
 **Tests.** `test_shelved_claims.py`, `ClaimBench.*`, `Cover.AClaimTakesNoPlaceAndLapsesAtARestart` and `Cover.PartOfAClaimKeepsItsOwnLastMessage`.

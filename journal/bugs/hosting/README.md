@@ -73,6 +73,7 @@
 | [outside-kill-before-a-scripted-crash-goes-unnoticed](outside-kill-before-a-scripted-crash-goes-unnoticed.md) | closed | [`test_a_kill_beside_a_scripted_fault_hides_no_failure`](../../../tests/system/hosting/test_hidden_kills.py) |
 | [outside-kill-loses-history-lines](outside-kill-loses-history-lines.md): a killed program took its last lines with it | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
 | [outside-kill-while-starting-is-blamed](outside-kill-while-starting-is-blamed.md): a program that was killed as it loaded was blamed | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
+| [oversize-state-is-silent-in-firmware](oversize-state-is-silent-in-firmware.md) | open |  |
 | [own-exit-130-is-no-failure](own-exit-130-is-no-failure.md): some exit statuses passed for signals | closed | [`test_dying_programs.py`](../../../tests/system/hosting/test_dying_programs.py) |
 | [plant-values-get-other-names-after-a-change-is-undone](plant-values-get-other-names-after-a-change-is-undone.md) | closed | [`test_a_change_of_its_values_that_is_undone_gets_its_heading_again`](../../../tests/system/hosting/test_plant.py) |
 | [porting-flags-not-measured](porting-flags-not-measured.md) | closed | [`test_the_manual_prints_the_flags_that_are_measured`](../../../tests/system/hosting/test_cortex_m4.py) |

@@ -312,3 +312,40 @@ def test_a_gateway_that_was_out_tells_of_a_babble_that_only_it_heard(counts):
     told, lost = counts(f"{SPEED}period_ms = 10", *faults, duration_s=2, nodes=PAIR, judged=False)
     with known_breach():
         assert told[0] >= lost[0]
+
+
+TWO_DEVICES = PAIR.replace('{name = "gw-b"},', '{name = "gw-b"}, {name = "other", segment = "wheels"},')
+OTHERS = EVENT.replace('"wheel"', '"other"')
+COMMANDED = f"{SPEED}period_ms = 10}}, {{{OTHERS}period_ms = 10}}, {{{TORQUE}period_ms = 5, repeat = true"
+
+
+@pytest.mark.known_failure("stall-invents-a-gap-for-a-stopped-device")
+def test_a_stall_beside_a_sound_gateway_gives_a_stopped_device_no_gap(counts):
+    faults = fault("pause", "gw-b", 200, for_ms=800), fault("crash", "other", 600)
+    told, lost = counts(COMMANDED, *faults, duration_s=2, nodes=TWO_DEVICES)
+    assert lost == [0, 0]
+    with known_breach():
+        assert told == lost
+
+
+@pytest.mark.known_failure("later-skip-unexplains-an-overrun")
+def test_a_skip_after_a_full_queue_gives_no_gap_to_a_stream_that_lost_nothing(counts):
+    rare = OTHERS.replace("event", "rare").replace("0x182", "0x183")
+    streams = f"{SPEED}period_ms = 1}}, {{{OTHERS}period_ms = 20}}, {{{rare}period_ms = 400"
+    nodes = "hardware = {rx_queue = 8}" + TWO_DEVICES
+    for step in range(20):
+        stall = fault("pause", "gw-a", 274.41 + step / 8, for_ms=9)
+        faults = stall, fault("pause", "wheel", 298.15, for_ms=10)
+        told, lost = counts(streams, *faults, duration_s=1.5, nodes=nodes, seed=368 + step)
+        assert not lost[2]
+        with known_breach():
+            assert not told[2]
+
+
+@pytest.mark.known_failure("skipping-device-hides-a-silence", "no_silent_failure/reading-lost")
+def test_a_device_that_often_skips_is_told_of_what_only_an_absent_gateway_heard(counts):
+    skips = fault("pause", "other", 500, for_ms=25, every_ms=50)
+    faults = cut("gw-b", 200, 1500), deaf("gw-a", 300, 100), skips
+    told, lost = counts(COMMANDED, *faults, duration_s=3, nodes=TWO_DEVICES, judged=False)
+    with known_breach():
+        assert told[1] >= lost[1]

@@ -20,6 +20,7 @@ REMOVAL, REJOIN, ACCEPT = "membership/removal-time", "recovery/rejoin-time", "ti
 # The checks that show each bug, and those that may fail beside them.
 BUGS = {
     "accepts-behind-a-snapshot": ([ACCEPT], []),
+    "babble-in-noise-passes-an-old-reading": (["agreement/reading-not-heard"], []),
     "babbler-claims-a-cable": ([*PUT_OUT, *RESTART], []),
     "babbler-forks-its-own-log": (HELD_UP, PUT_OUT),
     "blank-and-missing-delay-a-restart": ([REJOIN], []),
@@ -38,6 +39,7 @@ BUGS = {
     "members-fail-as-they-deliver": (RESTART, PUT_OUT),
     "noise-restarts-the-group": (RESTART, [REJOIN]),
     "noise-starves-a-rejoin": ([REJOIN], []),
+    "one-burst-excludes-a-stock-computer": (PUT_OUT, []),
     "paused-leaver-under-a-babbler": (PUT_OUT, []),
     "pleader-lacks-the-time-after-a-carry": (["membership/correct-removed"], []),
     "refill-keeps-computers-from-standing": (RESTART, []),
@@ -61,6 +63,7 @@ BUGS = {
     "stock-slow-data-fills-every-adapter": (HELD_UP, []),
     "stock-start-of-a-large-vehicle": (HELD_UP, []),
     "time-source-dies-at-a-founding": ([REJOIN], []),
+    "told-disk-syncs-before-its-chunks": ([ACCEPT], []),
     "vetoes-crowd-out-a-carrys-calls": (PUT_OUT, []),
     "voter-fails-during-a-rejoin": ([REJOIN], []),
     "wrong-plan-claims-a-cable": (PUT_OUT, []),
