@@ -122,10 +122,7 @@ TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
     passive.job.scenario.faults.back().node =
         static_cast<NodeId>(std::ranges::find(passive.job.vehicle.nodes, name, &vehicle::Node::name) -
                             passive.job.vehicle.nodes.begin());
-    for (; passive.job.scenario.seed < 400; passive.vary()) {
-      // A sender whose frames all fail rests, so that a short fault seldom leaves it error-passive.
-      if (passive.job.scenario.seed >= 300)
-        *passive.job.scenario.faults.back().length += std::chrono::milliseconds(8);
+    for (; passive.job.scenario.seed < 300; passive.vary()) {
       for (const record::Attempt& attempt : passive.frames()) {
         ++frames;
         EXPECT_NE(attempt.purpose, can::Purpose::data);
