@@ -16,7 +16,7 @@ Each row is the input that showed the mechanism, on the builds just before and a
 | [A babbler's old vouch](bugs/time/babbled-old-vouch-voids-an-assent.md) was taken for a fork. | Readers try earlier laps. | 3.54, 1.59 |
 | A computer that had stalled held musters of its own in a round. | In a dispute, urgent data then gets plain vouches. | 1.88, 1.66. Of 120 such runs 32 gain, and none loses. |
 | [An objection wiped out an assent.](bugs/time/objection-voids-an-assent.md) | It voids only calm vouches. | 10.5, 1.51 |
-| [A faulty sender never rested.](bugs/time/faulty-sender-never-rests.md) | It counts its own failures. | 3.01, 1.32; a removal 21.5, 15.6 |
+| [A faulty sender never rested.](bugs/time/faulty-sender-never-rests.md) | It counts its own failures. This was taken out again, after the climbs below were measured. | 3.01, 1.32; a removal 21.5, 15.6 |
 | [A beat was lost](bugs/membership/made-up-beat-loses-the-next.md) while another was made up. | It is owed too. | a removal 22.1, 16.2 |
 | The time was told during the snapshot for a carry's heirs. | It waits for them, unless a node has pleaded. | a removal 20.3, 19.9, in `babble-slows-a-later-removal` |
 

@@ -44,7 +44,7 @@ Musters ignored a cut cable only after one of its members had outlived a call, s
 | --- | --- |
 | Ignore it at once. | Over f nodes that die together, beside a cable that forges their answers, would never be removed. |
 | Call one witness, and the rest a beat later. | That removal would be 2.5 ms late. |
-| **Call f + 1, and load the call for the rest behind their life-signs.** | Chosen. The first answer withdraws it. If none comes it goes in the same beat. |
+| **Call f + 1, and load the call for the rest behind their life-signs.** | The best, but [taken out again](bugs/time/cut-cable-calls-every-quiet-node.md). The first answer withdraws it. If none comes it goes in the same beat. |
 
 **Wrong guess.** At first a computer went on to the rest once *any* of its hidden members had been called. With computers on both sides of the cut, one's call named a member that the other lacked, and 44 were called after all.
 

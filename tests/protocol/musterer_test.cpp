@@ -116,34 +116,14 @@ TEST_F(Mustering, LetsNoCableAnswerForTheDead) {
   EXPECT_EQ(wanted(), call(kX | kY));
 }
 
-TEST_F(Mustering, IgnoresACutCableOnceOneOfItsMembersHasAnsweredACall) {
+TEST_F(Mustering, IgnoresACutCableOnceItsMembersHaveOutlivedACall) {
   muster(0, plan().musters.nodes, 3);
-  const NodeSet few = named_by(wanted().value());
-  ASSERT_EQ(std::popcount(few), 3);
-  take(call(few));
-  take(plan().life_sign(std::countr_zero(few)));
-  EXPECT_EQ(wanted(), std::nullopt);
-  for_each_node(few, [&](NodeId node) { take(plan().life_sign(node)); });
+  EXPECT_EQ(wanted(), call(plan().musters.nodes));
   for (int cycle = 0; cycle < 3; ++cycle) {
     next_cycle();
     muster(kX, plan().musters.nodes, 3);
     EXPECT_EQ(wanted(), call(kX));
   }
-}
-
-TEST_F(Mustering, StillCallsOnlyAFewIfAnotherComputersCallHasNamedOne) {
-  muster(0, plan().musters.nodes, 3);
-  take(call(kZ));
-  EXPECT_EQ(std::popcount(named_by(wanted().value())), 3);
-}
-
-TEST_F(Mustering, RemovesAtTheNextBeatMoreThanFForWhomOneCableAnswers) {
-  const NodeSet dead = kX | kY | kZ | only(20) | only(21);
-  muster(0, dead, 3);
-  while (const auto frame = wanted()) ASSERT_TRUE(take(*frame));
-  for_each_node(roster.called() & ~dead, [&](NodeId node) { take(plan().life_sign(node)); });
-  beat();
-  EXPECT_EQ(roster.view(), plan().musters.nodes & ~dead);
 }
 
 TEST_F(Mustering, CallsBothSidesIfBothCablesAreCut) {

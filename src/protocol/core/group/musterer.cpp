@@ -7,7 +7,7 @@ namespace kestrel::protocol::core {
 void Musterer::begin() {
   count_ = {.open = context_.plan.musters.nodes != 0 && machine_.roster().slot() == 0 &&
                     machine_.roster().view() != 0};
-  suspects_ = hidden_ = checked_ = 0;
+  suspects_ = checked_ = 0;
 }
 
 void Musterer::on_beat(NodeSet doubted) {
@@ -15,7 +15,7 @@ void Musterer::on_beat(NodeSet doubted) {
   const Roster& roster = machine_.roster();
   if (roster.slot() >= kCallBeats) count_.open = false;
   if (roster.slot() != 0 || plan.musters.nodes == 0) return;
-  beyond_cut_ = (beyond_cut_ | suspects_ | hidden_) & count_.on_one_cable & roster.view();
+  beyond_cut_ = (beyond_cut_ | suspects_) & count_.on_one_cable & roster.view();
   begin();
   doubted &= roster.view();
   const NodeSet later = doubted & -(last_checked_ << 1);
@@ -52,30 +52,15 @@ NodeSet Musterer::missing_in(const can::Event& result) const {
 }
 
 // Either cable may be the bad one, and forge answers. But to call all that a cut cable lacks would bring
-// their life-signs back. So one is ignored if it alone lacks more members than can have failed. If both are
-// cut, the log must sort them out.
-NodeSet Musterer::missing_on_both(NodeSet one, NodeSet other) {
-  const bool one_is_cut = std::popcount(one & ~other) > most_failed();
-  const bool other_is_cut = std::popcount(other & ~one) > most_failed();
-  if (one_is_cut == other_is_cut) return one | other;
-  if (other_is_cut) std::swap(one, other);
-  if ((one & ~other & beyond_cut_) == 0) count_.hidden |= one & ~other;
-  return other;
-}
-
-// Beyond the bound they could all be dead, with forged answers. One frame from any of them rules that out.
-bool Musterer::tests_a_cut() const {
-  const Roster& roster = machine_.roster();
-  return hidden_ != 0 && roster.slot() < kCallBeats && (hidden_ & ~roster.silent_for(roster.slot() + 1)) == 0;
-}
-
-// A few are called first. The call for the rest waits behind their life-signs, and is then taken back.
-NodeSet Musterer::hidden_to_call() const {
-  if (!tests_a_cut()) return 0;
-  NodeSet rest = hidden_;
-  for (int few = 0; few <= most_failed(); ++few) rest &= rest - 1;
-  const NodeSet first = hidden_ & ~rest;
-  return (first & machine_.roster().callable(context_.plan)) != 0 ? first : rest;
+// their life-signs back. So one is ignored if it alone lacks more members than can have failed, and one of
+// those has outlived a call. If both are cut, the log must sort them out.
+NodeSet Musterer::missing_on_both(NodeSet one, NodeSet other) const {
+  const auto is_cut = [&](NodeSet lacks) {
+    return std::popcount(lacks) > most_failed() && (lacks & beyond_cut_) != 0;
+  };
+  const bool one_is_cut = is_cut(one & ~other);
+  const bool other_is_cut = is_cut(other & ~one);
+  return one_is_cut == other_is_cut ? one | other : one_is_cut ? other : one;
 }
 
 void Musterer::vote(NodeSet missing) {
@@ -88,7 +73,6 @@ void Musterer::vote(NodeSet missing) {
 
 void Musterer::close(NodeSet suspects) {
   count_.open = false;
-  hidden_ = count_.hidden & machine_.roster().callable(context_.plan);
   suspects_ = suspects != 0 ? suspects : checked_;
 }
 
@@ -111,7 +95,7 @@ void Musterer::poll(bool beats) {
   const Plan& plan = context_.plan;
   const std::optional<NodeSet> suspects = outcome(beats);
   if (!suspects) return transmitter_.want(Kind::muster, muster_frame(plan, context_.seat, second_));
-  const NodeSet named = (*suspects | hidden_to_call()) & machine_.roster().callable(plan);
+  const NodeSet named = *suspects & machine_.roster().callable(plan);
   if (named == 0 || machine_.roster().beaters() != 0) return transmitter_.cancel(Kind::muster);
   transmitter_.want(Kind::muster, call_of(plan.id(Kind::muster, 2 * context_.seat + 1), named));
 }

@@ -44,8 +44,6 @@ class Musterer {
     return context_.plan.musters.nodes != 0 && machine_.roster().slot() + 1 == context_.plan.quiet_beats;
   }
   [[nodiscard]] bool counting() const { return count_.open; }
-  // The next life-sign may make its call needless.
-  [[nodiscard]] bool tests_a_cut() const;
   // On Topic::muster, before poll() can have anything new to do.
   [[nodiscard]] int events_to_come() const;
 
@@ -58,13 +56,11 @@ class Musterer {
     int results_due = 0;                                    // of the last frame
     std::optional<NodeSet> missing{};                       // on its first sound cable
     NodeSet on_one_cable = 0;                               // have answered only there, in some muster
-    NodeSet hidden = 0;                                     // by what seems to be a new cut
     std::array<NodeSet, kMostMustersNeeded> missed_over{};  // set i has been missing more than i times
   };
 
   [[nodiscard]] NodeSet missing_in(const can::Event& result) const;
-  NodeSet missing_on_both(NodeSet one, NodeSet other);
-  [[nodiscard]] NodeSet hidden_to_call() const;
+  [[nodiscard]] NodeSet missing_on_both(NodeSet one, NodeSet other) const;
   [[nodiscard]] int most_failed() const { return std::max(context_.plan.crashes, 1); }
   // Whom to call, or nothing if another muster is to go first.
   [[nodiscard]] std::optional<NodeSet> outcome(bool beats) const;
@@ -76,8 +72,7 @@ class Musterer {
   Transmitter& transmitter_;
   Count count_;
   NodeSet suspects_ = 0;
-  NodeSet hidden_ = 0;      // as in the last count, if they could be called then
-  NodeSet beyond_cut_ = 0;  // have outlived such a cycle, and been missing on one cable ever since
+  NodeSet beyond_cut_ = 0;  // have outlived a call, and been missing on one cable ever since
   NodeSet checked_ = 0;     // the doubted node whose turn this cycle is
   NodeSet last_checked_ = 0;
   bool second_ = false;
