@@ -25,7 +25,8 @@ def test_a_campaign_refuses_a_program_that_is_killed_as_it_loads(kestrel, heater
 
 def test_a_campaign_fails_the_runs_in_which_it_is(kestrel, heater, environment, tmp_path):
     """It loads well only for the campaign's first look."""
-    vehicle = heater("pass", f"ran = __file__ + '.ran'\nif os.path.exists(ran): {KILLED}\nopen(ran, 'w')")
+    ran = tmp_path / "ran"  # not beside the script, of which each run has a fresh copy
+    vehicle = heater("pass", f"ran = '{ran}'\nif os.path.exists(ran): {KILLED}\nopen(ran, 'w')")
     options = *CAMPAIGN, "--out", tmp_path / "out"
     kestrel("campaign", vehicle, *options, env=environment, status=1)
     summary = summary_of(tmp_path / "out")

@@ -9,9 +9,10 @@ node = [{name = "a", role = "computer"}, {name = "gauge", program = ["./gauge.py
 stream = [{name = "level", sender = "a", class = "control", bytes = 4, period_ms = 100, offset_ms = 0}]
 """
 # While the file `killer` exists, it stands in for one from outside that strikes once at that point.
+# Each try runs a fresh copy of the script, so the files are named by their full paths.
 GAUGE = """#!/usr/bin/python3
 import os, pathlib, kestrel
-killer, flown = pathlib.Path(__file__).with_name("killer"), pathlib.Path(__file__).with_name("flown")
+killer, flown = pathlib.Path("{folder}/killer"), pathlib.Path("{folder}/flown")
 def may_be_killed():
     if killer.exists():
         killer.unlink(), flown.unlink(missing_ok=True)
@@ -43,7 +44,7 @@ def write(tmp_path):
     def files(fault, loading, delivering):
         (tmp_path / "vehicle.toml").write_text(VEHICLE)
         (tmp_path / "faults.toml").write_text(f"duration_s = 1\nfault = [{{{FAULTS[fault]}, at_ms = 506}}]")
-        (tmp_path / "gauge.py").write_text(GAUGE.format(loading=loading, delivering=delivering))
+        (tmp_path / "gauge.py").write_text(GAUGE.format(folder=tmp_path, loading=loading, delivering=delivering))
         (tmp_path / "gauge.py").chmod(0o755)
         (tmp_path / "killer").touch()
         return tmp_path / "vehicle.toml", tmp_path / "faults.toml", "--out", tmp_path / "out"

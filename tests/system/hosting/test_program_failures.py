@@ -221,9 +221,11 @@ def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
     assert min(delivered - flows("log", run)) < max(delivered)
 
 
+@pytest.mark.parametrize("is_damaged", [True, False])
 def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
-    kestrel, run_breaking, root, environment, tmp_path
+    kestrel, run_breaking, history_of, root, environment, tmp_path, is_damaged
 ):
+    """Unless a disk is damaged, the other two end the era, and those litres are never accepted."""
     source = (root / "tests/system/hosting/replaying_meter.py").read_text()
     telling = source.replace("self.node.check_state(", "print(self.litres); self.node.check_state(")
     telling = telling.replace("self.provisional = True", "self.provisional = True; print('provisional')")
@@ -238,6 +240,7 @@ def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
         f'{{kind = "crash", node = "computer-{n}", at_ms = 200, restart_after_ms = {away}}}'
         for n, away in ((1, 300), (2, 20), (3, 20))
     ]
+    faults += ['{kind = "disk_corrupt", node = "computer-3", at_ms = 199}'] * is_damaged
     (tmp_path / "s.toml").write_text(f"duration_s = 1.5\nfault = [{', '.join(faults)}]")
     run_breaking(set(), tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
 
@@ -246,8 +249,13 @@ def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
     logs = [(run / f"logs/{node}.log").read_text() for node in ("Valve", "computer-1", "computer-2")]
     assert "provisional" in logs[0] and "provisional" in logs[2]
     logged = map(json.loads, kestrel("log", run).stdout.splitlines())
-    flows = [bytes.fromhex(line["data"]) for line in logged if line.get("stream") == "Flow"]
-    litres = sum(int.from_bytes(data[:2], "little") for data in flows) / 100
+    flows = {line["pos"]: bytes.fromhex(line["data"]) for line in logged if line.get("stream") == "Flow"}
+    accepted = {line["pos"] for line in history_of(run, "--event", "accept", "--stream", "Flow")}
+    on_one_disk = {3, 4}
+    assert on_one_disk <= flows.keys()
+    void = set() if is_damaged else on_one_disk
+    assert not void & accepted
+    litres = sum(int.from_bytes(flows[pos][:2], "little") for pos in flows.keys() - void) / 100
     assert [float(log.split()[-1]) for log in logs] == [pytest.approx(litres)] * 3
 
 
