@@ -44,7 +44,9 @@ def write(tmp_path):
     def files(fault, loading, delivering):
         (tmp_path / "vehicle.toml").write_text(VEHICLE)
         (tmp_path / "faults.toml").write_text(f"duration_s = 1\nfault = [{{{FAULTS[fault]}, at_ms = 506}}]")
-        (tmp_path / "gauge.py").write_text(GAUGE.format(folder=tmp_path, loading=loading, delivering=delivering))
+        (tmp_path / "gauge.py").write_text(
+            GAUGE.format(folder=tmp_path, loading=loading, delivering=delivering)
+        )
         (tmp_path / "gauge.py").chmod(0o755)
         (tmp_path / "killer").touch()
         return tmp_path / "vehicle.toml", tmp_path / "faults.toml", "--out", tmp_path / "out"
