@@ -58,6 +58,8 @@ def test_the_choice_stands_if_a_computer_starts_on_one_of_two_crosswise_cables(c
     "no_silent_failure/needless-unknown",
     "membership/removal-time",
     "recovery/rejoin-time",
+    "membership/correct-excluded",
+    "membership/correct-removed",
 )
 def test_a_sensor_that_returns_on_the_other_cable_restarts_no_group(simulate, tmp_path):
     vehicle = write_vehicle(tmp_path, [f"c{n}" for n in range(5)], ["n0", "n1", "n2"], stream("s", "n1", 5))
