@@ -116,3 +116,17 @@ A typical attitude message takes 0.75 ms of bus time, and the slowest 1% take 0.
 - On four cores the cores are busy, and nearly half of that is the kernel handing over 154,000 turns a vehicle.
 - A hundred vehicles met this host's limits: it took a fifth of the cores away, and its disk left another fifth idle.
 - **Twenty paced vehicles on eight cores fell 3.6 s behind in a minute.** At this machine's 0.31 s of a core for each second they need 6.2 cores unpaced, and pacing costs half as much again.
+
+### After the cliffs
+
+[Those cures](cliffs.md) are for other inputs, and left the main job as it was, so the table was not made again. 92309c18 took turns with two earlier builds. These are seconds, in the order of the runs.
+
+| | 0.8.0 | 92309c18 | 40e5d7b | 92309c18 |
+| --- | --- | --- | --- | --- |
+| A process per node, one core | 3.57, 3.15, 3.27 | 2.44, 3.21, 3.40 | 3.81, 3.78, 3.75 | 2.67, 2.72, 2.75 |
+| One process, one core | 1.86, 1.60, 1.67 | 1.17, 1.65, 1.56 | 1.14, 1.15, 1.19 | 1.32, 1.26, 1.28 |
+| 20 vehicles on four cores | 20.9, 16.0, 17.2 | 13.5, 17.6, 17.7 | 26.4, 26.7, 28.1 | 15.0, 15.1, 14.8 |
+| The worst lag of 20 paced vehicles on eight cores | 1.00, 0.31, 0.66 | 0.79, 0.62, 0.30 | | |
+
+The first host was noisy, and shows no change. 40e5d7b broke a promise in each fleet.
+What stands in the way is the kernel's 45% for handing over turns, which only a shared address space has lowered.

@@ -9,3 +9,5 @@
 **To try.** Rest only after another node's frame has passed between its own failures.
 
 **Test.** `test_heavy_noise_excludes_no_more_nodes…`.
+
+**Closed** by taking those rests out again. The test now passes.

@@ -1,11 +1,8 @@
 """Noise far beyond the bound breaks no promise, but should cost few memberships."""
 
-import pytest
-from known import known_breach
 from sketches import fault, stream, write_scenario, write_vehicle
 
 
-@pytest.mark.known_failure("rests-cost-members-in-heavy-noise")
 def test_heavy_noise_excludes_no_more_nodes_than_before_the_rests(simulate, tmp_path):
     streams = stream("tick", "b", 20, "slow"), stream("fast", "a", 1, "slow", bytes=4)
     streams += stream("rare", "a", 700, "slow"), stream("image", "a", 33, "slow", bytes=256, jitter_ms=49.5)
@@ -13,5 +10,4 @@ def test_heavy_noise_excludes_no_more_nodes_than_before_the_rests(simulate, tmp_
     vehicle = write_vehicle(tmp_path, "abc", ["unit"], *streams, head="consent = false", bound=bound)
     spells = [fault("noise", 23 + 60.37 * n, bus="both", frame_error_rate=0.8, for_ms=25) for n in range(100)]
     runs = [simulate(vehicle, write_scenario(tmp_path, 6.1, *spells, seed=seed)) for seed in range(1, 5)]
-    with known_breach():
-        assert sum(run["exclusions"] for run in runs) <= 75
+    assert sum(run["exclusions"] for run in runs) <= 75

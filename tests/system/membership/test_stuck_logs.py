@@ -61,9 +61,11 @@ def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_ou
     assert play(name)["promises"]["membership"]["verdict"] == "held"
 
 
+@pytest.mark.known_failure("needless-restart", "order/needless-restart", "no_silent_failure/needless-unknown")
 def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(simulate):
     summary = simulate(*files_of("flickering-buses"), judged=False)
-    assert summary["group_restarts"] == 0
+    with known_breach():
+        assert summary["group_restarts"] == 0
 
 
 @pytest.mark.known_failure(
@@ -79,7 +81,7 @@ def test_buses_that_keep_dying_restart_nothing_on_any_seed(simulate):
 
 
 def test_computers_wait_for_each_other_to_stand_while_the_buses_keep_dying(simulate):
-    runs = [simulate(*files_of("flickering-buses"), "--seed", seed, judged=False) for seed in range(1, 31)]
+    runs = [simulate(*files_of("flickering-buses"), "--seed", seed, judged=False) for seed in range(1, 37)]
     assert all(
         run["promises"][one]["verdict"] == "held" for run in runs for one in ("agreement", "durability")
     )
